@@ -35,7 +35,7 @@ target_link_libraries(paths_bench PRIVATE fabric_plant benchmark::benchmark_main
 target_compile_definitions(paths_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 
 find_package(CLI11 REQUIRED)
-foreach(program bare_router baseline_relay pacing_check rtp_load)
+foreach(program bare_across bare_router baseline_relay pacing_check record_weather rtp_load)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE fabric_runtime CLI11::CLI11)
 endforeach()

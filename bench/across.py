@@ -1,13 +1,20 @@
 #!/usr/bin/env python3
-"""Runs match day on separate machines: `prepare` once, `run` on each, then `verdict`. See docs/scale.md."""
+"""Runs match day on separate machines: `prepare` once, `steer` and `run` on each, then `verdict`.
+
+To compare builds, give each run its own --build and --name. See docs/scale.md.
+"""
 
 import argparse
 import gzip
 import json
+import os
+import shutil
+import ssl
 import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -37,6 +44,7 @@ def prepare(options: argparse.Namespace) -> None:
     with (folder / "plant.toml").open("w") as plant:
         command = [HERE / "hosts.py", str(options.larkspurs), folder / "addresses", *options.shape]
         subprocess.run(command, stdout=plant, check=True)
+    subprocess.run([options.build / "fabric", "check", folder / "plant.toml"], check=True)
     regions = max(round(options.larkspurs), 1)
     (folder / "drill.toml").write_text(
         f'plant = "plant.toml"\nseconds = {options.seconds}\nseed = {options.seed}\n'
@@ -49,6 +57,16 @@ def prepare(options: argparse.Namespace) -> None:
     (folder / "seed").write_text(str(options.seed))
     credentials = [options.build / "fabric", "credentials", folder / "plant.toml", folder / "secrets"]
     subprocess.run(credentials, check=True)
+
+
+def steer(options: argparse.Namespace) -> None:
+    """Keeps this machine's date to the operators', as root, until it is ended."""
+    addresses = (options.folder / "addresses").read_text().split()
+    if options.address == addresses[-1]:
+        rules = ["local stratum 1", *(f"allow {each}" for each in sorted(set(addresses)))]
+    else:
+        rules = [f"server {addresses[-1]} iburst minpoll -2 maxpoll -2 filter 5", "makestep 0.002 5"]
+    os.execvp(options.chronyd, [options.chronyd, "-d", "-u", "root", *rules])
 
 
 def counters() -> dict[str, float]:
@@ -70,6 +88,18 @@ def sleep_until(date: float) -> None:
     time.sleep(max(date - time.time(), 0))
 
 
+def metrics(kept: Path, secrets: Path) -> bytes:
+    """Of every process on this machine. The judge reads none of them, but they explain a bad run."""
+    trust = ssl.create_default_context(cafile=secrets / "authority.pem")
+    headers = {"Authorization": f"Bearer {(secrets / 'viewer.token').read_text().strip()}"}
+    text = b""
+    for process in json.loads((kept / "plant.json").read_text())["processes"]:
+        request = urllib.request.Request(f"{process['url']}/metrics", headers=headers)
+        with urllib.request.urlopen(request, context=trust, timeout=5) as reply:
+            text += reply.read()
+    return text
+
+
 def run(options: argparse.Namespace) -> None:
     folder: Path = options.folder
     addresses = (folder / "addresses").read_text().split()
@@ -77,11 +107,10 @@ def run(options: argparse.Namespace) -> None:
     if options.address == reference:
         dates.serve(reference)
     sleep_until(options.begin - LAUNCH_S - 3)
-    if options.set_date and options.address != reference:
-        offset, _ = dates.behind(reference)
-        time.clock_settime(time.CLOCK_REALTIME, time.time() + offset)
     before, doubt = dates.behind(reference)
     sleep_until(options.begin - LAUNCH_S)
+    out: Path = options.out / options.name
+    out.mkdir(parents=True, exist_ok=True)
 
     with tempfile.TemporaryDirectory() as name:
         work = Path(name)
@@ -96,10 +125,13 @@ def run(options: argparse.Namespace) -> None:
             launch: list[Any] = [options.build / "fabric", "up", folder / "plant.toml"]
             launch += ["--host", options.address, "--dir", kept]
             launch += ["--test-signal", "--seed", (folder / "seed").read_text()]
+            witness += ["--dir", kept, *(["--late"] if kept.exists() else [])]
+            (kept / "plant.json").unlink(missing_ok=True)
             up = subprocess.Popen([*launch, *common])
-            witness += ["--dir", kept]
         try:
             sleep_until(options.begin - WITNESS_S)
+            while up and up.poll() is None and not (kept / "plant.json").exists():
+                time.sleep(0.1)
             watching = subprocess.Popen(witness)
             sleep_until(options.begin)
             first = counters()
@@ -107,21 +139,28 @@ def run(options: argparse.Namespace) -> None:
                 sys.exit("the witness failed")
             used = {key: value - first[key] for key, value in counters().items()}
             after, _ = dates.behind(reference)
+            machine = {"address": options.address, "date_off_s": max(abs(before), abs(after)) + doubt, **used}
+            (out / f"machine-{options.address}.json").write_text(json.dumps(machine))
+            record = gzip.compress((work / "record.json").read_bytes())
+            (out / f"record-{options.address}.json.gz").write_bytes(record)
+            if up:
+                counts = gzip.compress(metrics(kept, folder / "secrets"))
+                (out / f"metrics-{options.address}.gz").write_bytes(counts)
             # The operators are still looking salvos up, and the others comparing their dates.
             time.sleep(options.linger)
         finally:
             if up:
                 up.terminate()
                 up.wait()
-        options.out.mkdir(parents=True, exist_ok=True)
-        machine = {"address": options.address, "date_off_s": max(abs(before), abs(after)) + doubt, **used}
-        (options.out / f"machine-{options.address}.json").write_text(json.dumps(machine))
-        record = gzip.compress((work / "record.json").read_bytes())
-        (options.out / f"record-{options.address}.json.gz").write_bytes(record)
+                shutil.make_archive(str(out / f"logs-{options.address}"), "gztar", kept / "logs")
 
 
 def verdict(options: argparse.Namespace) -> None:
-    machines: list[Any] = [json.loads(path.read_text()) for path in options.out.rglob("machine-*.json")]
+    found = options.out.rglob(f"{options.name}/machine-*.json")
+    machines: list[Any] = [json.loads(path.read_text()) for path in found]
+    addresses = set((options.folder / "addresses").read_text().split())
+    if absent := addresses - {each["address"] for each in machines}:
+        sys.exit(f"{options.name} has no record from {', '.join(sorted(absent))}")
     print("address cores_busy withheld_share datagrams/s task_switches/s")
     starved: list[str] = []
     for each in sorted(machines, key=lambda each: str(each["address"])):
@@ -132,20 +171,21 @@ def verdict(options: argparse.Namespace) -> None:
         starved += [each["address"]] if lost > STARVED else []
     within = 1000 * max(each["date_off_s"] for each in machines)
     with tempfile.TemporaryDirectory() as name:
-        for path in options.out.rglob("record-*.json.gz"):
+        for path in options.out.rglob(f"{options.name}/record-*.json.gz"):
             (Path(name) / path.stem).write_bytes(gzip.decompress(path.read_bytes()))
         command = [options.build / "fabric-lab", "verdict", options.folder / "drill.toml"]
         command += ["--records", *Path(name).iterdir(), "--clocks-within-ms", f"{within:.2f}"]
         command += ["--starved", *starved] if starved else []
+        command += options.judging
         sys.stdout.flush()
-        sys.exit(subprocess.run([*command, "--report", options.out / "report.json"]).returncode)
+        sys.exit(subprocess.run([*command, "--report", options.out / f"{options.name}.json"]).returncode)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", type=Path, default=HERE.parent / "build", help="where the programs are")
     steps = parser.add_subparsers(required=True)
-    step = {each: steps.add_parser(each.__name__) for each in (prepare, run, verdict)}
+    step = {each: steps.add_parser(each.__name__) for each in (prepare, steer, run, verdict)}
     for function, each in step.items():
         each.set_defaults(step=function)
         each.add_argument("folder", type=Path, help="of the plant, its drill and its credentials")
@@ -155,13 +195,16 @@ def main() -> None:
     step[prepare].add_argument("--seed", type=int, default=1)
     step[prepare].add_argument("--breakaways", type=float, default=0.05, help="0 if clocks cannot be proven")
     step[prepare].add_argument("--shape", type=str.split, default=[], help="more options for hosts.py")
-    step[run].add_argument("--address", required=True, help="of this machine")
+    step[steer].add_argument("--chronyd", default="chronyd", help="the program")
+    for function in (steer, run):
+        step[function].add_argument("--address", required=True, help="of this machine")
     step[run].add_argument("--begin", type=int, required=True, help="a Unix time, 40 s or more ahead")
-    step[run].add_argument("--set-date", action="store_true", help="from the operators' machine, as root")
-    step[run].add_argument("--dir", type=Path, help="a new folder for the plant, if it is to be restarted")
+    step[run].add_argument("--dir", type=Path, help="the plant's, to run it again after a power cut")
     step[run].add_argument("--linger", type=float, default=12, help="seconds to play on after the end")
+    step[verdict].add_argument("--judging", type=str.split, default=[], help="options for fabric-lab verdict")
     for function in (run, verdict):
         step[function].add_argument("--out", type=Path, required=True, help="the folder of records")
+        step[function].add_argument("--name", default="report", help="of this run, among those in --out")
     options = parser.parse_args()
     options.step(options)
 

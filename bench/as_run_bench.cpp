@@ -8,9 +8,15 @@
 #include "host/store/as_run_store.h"
 #include "plant/load.h"
 #include "registry/as_run/query.h"
+#include "registry/state/catalog.h"
 
 namespace fabric::as_run {
 namespace {
+
+std::shared_ptr<const registry::Catalog> stored_catalog(const Plant& plant) {
+  return std::make_shared<registry::Catalog>(
+      registry::Catalog::read(make_catalog(plant).SerializeAsString()).value());
+}
 
 constexpr PlantTime kFirst = PlantTime{} + 1'800'000'000s;
 constexpr int kSources = 2'400;
@@ -32,8 +38,7 @@ Plant plant_of(int destinations) {
 // id of 32 random digits. The last tenth of the destinations never switch.
 class Traffic {
  public:
-  explicit Traffic(const Plant& plant)
-      : plant_(plant), catalog_(std::make_shared<pb::Catalog>(make_catalog(plant))) {}
+  explicit Traffic(const Plant& plant) : plant_(plant), catalog_(stored_catalog(plant)) {}
 
   Batches second(PlantTime from, int changes) {
     Batch batch{catalog_};
@@ -63,7 +68,7 @@ class Traffic {
   }
 
   const Plant& plant_;
-  std::shared_ptr<const pb::Catalog> catalog_;
+  std::shared_ptr<const registry::Catalog> catalog_;
   std::mt19937_64 dice_;
   Revision entry_ = 0;
   int big_ = 0;
@@ -90,7 +95,7 @@ void run(const std::filesystem::path& folder, int changes, int seconds, int dest
 
   const PlantTime end = kFirst + seconds * 1s;
   const View view{.storage = options.storage,
-                  .catalog = std::make_shared<pb::Catalog>(make_catalog(plant)),
+                  .catalog = stored_catalog(plant),
                   .covered = decode_spans(Archive(options).load().covered())};
   const StatusSnapshot status(plant, {.time = end});
   const auto ask = [&](std::string_view what, Question question, const std::string& destination = "") {

@@ -17,6 +17,7 @@ ROOM_NODES = 12
 
 HEAD = """name = "larkspurs-on-hosts"
 house_rate = 50
+allow_faults = true # the machines are near each other, so the links inject their delays
 formats.small = {{ width = 32, height = 18, depth = 8, packets_per_frame = 6 }}
 formats.mono = {{ channels = 1, encoding = "L16", packet_time = "1ms" }}
 defaults.process.clock = {{ max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }}

@@ -76,7 +76,8 @@ class MatchDay {
     for (std::int64_t frame = grid.first_due_at(kBegin.time_since_epoch() - 4s); frame < end; ++frame) {
       if (std::next(cut) != cuts.end() && std::next(cut)->first == frame) ++cut;
       const TrueTime due{grid.due(frame)};
-      tape.add({.frame = frame, .due = due, .seen = due}, cut->second, Flaw::skipped);
+      tape.add({.frame = frame, .due = due, .seen = due, .offset = plant_.destinations[id].link_offset},
+               cut->second, Flaw::skipped);
     }
     judge_.hear({{"tapes", json::object{{plant_.destinations[id].name, tape.save()}}},
                  {"exchanges", json::array{}},

@@ -50,6 +50,12 @@ def bare_loop(cores: int) -> str:
     return subprocess.check_output([BUILD / "bare_router", str(cores)], text=True).strip()
 
 
+def summed(stand_ins: list["subprocess.Popen[str]"]) -> dict[str, float]:
+    tallies = [json.loads(one.communicate(timeout=20)[0].splitlines()[-1]) for one in stand_ins]
+    tally = {key: sum(one[key] for one in tallies) for key in tallies[0]}
+    return tally | {"worst_ms": max(one["worst_ms"] for one in tallies)}
+
+
 def through_router(flows: int, cores: int, seconds: float, routers: int = 1) -> Passage:
     """With more routers, each is a plant of its own with a share of the flows, and all share the cores."""
     each = flows // routers
@@ -73,6 +79,5 @@ def through_router(flows: int, cores: int, seconds: float, routers: int = 1) -> 
         time.sleep(seconds)
         used = (cpu_seconds(hubs) - cpu) / (time.monotonic() - began)
         withheld = withheld_seconds() - withheld
-        tallies = [json.loads(one.communicate(timeout=20)[0].splitlines()[-1]) for one in stand_ins]
-    tally = {key: sum(one[key] for one in tallies) for key in tallies[0]}
-    return Passage(used, withheld, tally | {"worst_ms": max(one["worst_ms"] for one in tallies)})
+        tally = summed(stand_ins)
+    return Passage(used, withheld, tally)

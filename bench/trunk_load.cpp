@@ -144,7 +144,7 @@ class StandIn final : public Station {
 
 int main(int argc, char** argv) try {
   using namespace fabric;
-  std::string plant_file, name;
+  std::string plant_file, name, credentials;
   runtime::LoopOptions options{.plant_start = runtime::true_now()};
   std::int64_t from_ns = 0, measure_ms = 1000;
   CLI::App app("Stands in for a node whose flows are all big pictures of one format, on the red plane");
@@ -153,7 +153,9 @@ int main(int argc, char** argv) try {
   app.add_option("--base-port", options.base_port)->required();
   app.add_option("--from", from_ns, "When to start counting, in Unix nanoseconds")->required();
   app.add_option("--measure-ms", measure_ms);
+  app.add_option("--credentials", credentials);
   CLI11_PARSE(app, argc, argv);
+  if (!credentials.empty()) options.credentials.emplace(credentials);
 
   const Plant plant = load_plant(plant_file);
   const runtime::HugePages memory;

@@ -13,8 +13,8 @@ from typing import Any
 import variants
 from plants import BASE_PORT, BUILD, cpu_seconds, fetch, started, wait_until
 
-COUNTERS = ("wake_ups", "socket_sends", "socket_receives", "clock_exchanges", "slots_late", "sends_hurried",
-            "frames_marked", "packets_asked_again")
+COUNTERS = ("wake_ups", "socket_sends", "pipe_sends", "socket_receives", "clock_exchanges", "slots_late",
+            "sends_hurried", "frames_marked", "packets_asked_again")
 
 
 def switches(pid: int) -> int:

@@ -294,6 +294,15 @@ def hd_router(seconds: float) -> str:
     return f"{best}; {bare}"
 
 
+def cabled(*variations: str) -> Callable[[float], str]:
+    def measure(seconds: float) -> str:
+        command = [str(ROOT / "bench/cabled.py"), "--seconds", str(seconds)]
+        found = (subprocess.check_output([*command, *each.split()], text=True) for each in variations)
+        return "; ".join(each.strip() for each in found)
+
+    return measure
+
+
 def through_node(node: str, flows: int, seconds: float) -> tuple[Any, float]:
     """The node has 4 CPUs to itself, and all the flows. Returns the report, and the cores that it used."""
     used = []
@@ -410,6 +419,8 @@ CASES: dict[str, Callable[[float], str]] = {
     "10ms-offsets": variant(variants.short_offsets),
     "hd-node": hd_node,
     "hd-router": hd_router,
+    "hd-router-veth": cabled("cost --flows 32", "cost --flows 12 --fan 4"),
+    "hd-plant-veth": cabled("takes", "takes --unprivileged"),
     "hd-salvo": hd_salvo,
     "hd-pacing": hd_pacing,
     "hd-long-offset": variant(lambda: variants.full_pictures(4, 1, 1, offset_ms=400), ""),

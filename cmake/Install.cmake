@@ -3,17 +3,22 @@ include(GNUInstallDirs)
 
 set(packaging ${PROJECT_SOURCE_DIR}/packaging)
 
-install(TARGETS fabric fabric-lab)
+install(TARGETS fabric fabric-gateway fabric-lab)
 
 # These keep the layout of the checkout, as drills and the manual refer to other files by relative paths.
 # They are a component so that tests/docs can install them alone, and follow their links.
-install(DIRECTORY docs drills examples experiments journal monitoring plants
+install(DIRECTORY docs drills examples monitoring plants
         DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric COMPONENT manual
         USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric COMPONENT manual)
+install(CODE "
+  set(manual ${CMAKE_INSTALL_DATADIR}/fabric)
+  cmake_path(ABSOLUTE_PATH manual BASE_DIRECTORY \"\${CMAKE_INSTALL_PREFIX}/\")
+  include(\"${CMAKE_CURRENT_LIST_DIR}/UnlinkJournal.cmake\")" COMPONENT manual)
 
 # The licences of the code that is compiled or bundled into the programs ask for these to go with them.
 install(FILES ${packaging}/NOTICE DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric)
+install(FILES ${packaging}/copyright DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/media-fabric)
 foreach(bundled node-react node-react-dom node-scheduler libcli11-dev libtomlplusplus-dev libfmt-dev
                 libspdlog-dev libutf8proc-dev libprotobuf-dev libboost1.81-dev libstdc++-12-dev)
   file(REAL_PATH /usr/share/doc/${bundled}/copyright notice)
@@ -32,9 +37,11 @@ function(fabric_install_unit template unit role)
   install(FILES ${made} DESTINATION lib/systemd/system)
 endfunction()
 fabric_install_unit(plant.service.in fabric.service up)
-foreach(role registry router node)
+# packaging/prerm names each of these too, to stop it.
+foreach(role registry router node gateway)
   fabric_install_unit(process.service.in fabric-${role}@.service ${role})
 endforeach()
+install(FILES ${packaging}/kernel-forwarding.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric)
 install(FILES ${packaging}/sysusers.conf DESTINATION lib/sysusers.d RENAME fabric.conf)
 install(FILES ${packaging}/sysctl.conf DESTINATION lib/sysctl.d RENAME 10-fabric.conf)
 

@@ -5,6 +5,11 @@ function(fabric_add_folders)
   foreach(list ${lists})
     cmake_path(GET list PARENT_PATH folder)
     add_subdirectory(${folder})
+    get_directory_property(tests DIRECTORY ${folder} TESTS)
+    get_directory_property(has_lanes DIRECTORY ${folder} FABRIC_HAS_LANES)
+    if(tests AND NOT has_lanes)
+      message(FATAL_ERROR "${list} adds tests, so it needs: cmake_language(DEFER CALL give_lanes)")
+    endif()
   endforeach()
 endfunction()
 
@@ -52,41 +57,31 @@ function(fabric_library name)
   target_link_libraries(fabric_${name} ${scope} ${ARGN})
 endfunction()
 
-# Tests that open sockets run under this. `python` runs a script so.
-set(own_network ${PROJECT_SOURCE_DIR}/tests/own_network.sh)
-set(python ${own_network} /usr/bin/python3 -B)
-
-# A plant's processes run in real time, and stall each other if they have fewer CPUs than this between them.
-set(plant_cpus 3)
-
-# Gives that many to each test that this folder has added, unless it states its own number.
-function(reserve_cpus_for_plants)
-  get_directory_property(tests TESTS)
-  foreach(test ${tests})
-    get_test_property(${test} PROCESSORS stated)
-    if(NOT stated)
-      set_tests_properties(${test} PROPERTIES PROCESSORS ${plant_cpus})
-    endif()
-  endforeach()
-endfunction()
-
 # fabric_test(NAME DEPENDENCY...): the GoogleTest program NAME_test, from this folder's .cpp files.
 # One that links the simulator is labelled `simulated`: it never waits for real time, so a busy host is no matter.
+# Each test of any other gets a lane, which is `test_cpus` wide if the folder sets that.
 function(fabric_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
-                        CROSSCOMPILING_EMULATOR ${own_network}) # what each test runs under
+                        CROSSCOMPILING_EMULATOR "${own_network}") # what each test runs under
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   target_compile_definitions(${name}_test PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-  set(label unit)
-  if(fabric_sim IN_LIST ARGN)
-    set(label unit-simulated)
+  # A test's own code takes longer to optimise than to run. The libraries that it tests keep their level.
+  if(FABRIC_SANITIZE)
+    target_compile_options(${name}_test PRIVATE -Og)
+  else()
+    target_compile_options(${name}_test PRIVATE -O1)
   endif()
-  set(cpus 1)
-  if(fabric_launch IN_LIST ARGN)
-    set(cpus ${plant_cpus})
+  if(fabric_sim IN_LIST ARGN)
+    set(properties LABELS unit-simulated)
+  else()
+    if(NOT DEFINED test_cpus)
+      set(test_cpus ${unit_cpus})
+    endif()
+    lane_of(${test_cpus})
+    set(properties LABELS unit ${lane})
   endif()
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${label} PROCESSORS ${cpus})
+                       PROPERTIES ${properties})
 endfunction()

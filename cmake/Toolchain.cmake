@@ -10,11 +10,16 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)  # so that checkouts share a compiler cache
 # GCC 12 reports these falsely inside std::string, std::optional and small_vector.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-stringop-overread;-Wno-maybe-uninitialized>")
+add_link_options(-gz)  # debugging tables are most of a program, and the tests link dozens
 
 if(FABRIC_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   add_compile_options(-fsanitize=${FABRIC_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${FABRIC_SANITIZE})
+  add_link_options(-no-pie)  # or relocations of the sanitizers' tables are a quarter of each program
+  if(FABRIC_SANITIZE MATCHES address)  # GCC defines this itself, and code that ASan cannot see into looks for it
+    add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-D__SANITIZE_ADDRESS__>")
+  endif()
   # ThreadSanitizer ignores Asio's fences, which can only make it report more.
   add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>")
 else()
@@ -32,7 +37,8 @@ set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qcT <TARGET> <OBJECTS>")
 
 find_program(CCACHE ccache)
 if(CCACHE)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+  # Without these, the paths in unity files keep two checkouts from sharing anything.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
 endif()
 find_program(MOLD mold)
 if(MOLD)

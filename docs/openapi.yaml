@@ -88,6 +88,8 @@ paths:
     get:
       operationId: getEdition
       summary: Which edition the plant runs, who has yet to take it up, and the ids that rings use
+      parameters:
+        - { name: brief, in: query, schema: { type: boolean }, description: Leave out the ids }
       responses:
         "200":
           description: The edition
@@ -96,10 +98,11 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [edition, made, behind, sources, destinations]
+                required: [edition, made, behind]
                 properties:
                   edition: {type: integer}
                   made: {$ref: "#/components/schemas/Time"}
+                  link_offsets_moving: {type: integer, description: Destinations whose link offset has yet to settle}
                   behind:
                     type: array
                     items: {type: object, properties: {name: {type: string}, alive: {type: boolean}}}
@@ -110,11 +113,12 @@ paths:
     get:
       operationId: listDestinations
       summary: What each destination should play, and whether it does
-      parameters: &filters
+      parameters:
         - {$ref: "#/components/parameters/name"}
         - {$ref: "#/components/parameters/site"}
         - {$ref: "#/components/parameters/node"}
         - {$ref: "#/components/parameters/status"}
+        - {name: needs, in: query, description: Add the link offset that each route needs, schema: {type: boolean}}
       responses:
         "200":
           description: In the plant file's order
@@ -159,7 +163,11 @@ paths:
     get:
       operationId: listSources
       summary: Sources, and whether they send
-      parameters: *filters
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {$ref: "#/components/parameters/site"}
+        - {$ref: "#/components/parameters/node"}
+        - {$ref: "#/components/parameters/status"}
       responses:
         "200":
           description: In the plant file's order
@@ -241,6 +249,65 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Process"}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/gateways:
+    get:
+      operationId: listGateways
+      summary: Every gateway, as its node last reported it
+      responses:
+        "200":
+          description: A stale gateway has no figures. Counts are from its start
+          headers: *read
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [name, node, status]
+                  additionalProperties: false
+                  properties:
+                    name: {type: string}
+                    node: {type: string}
+                    source: {type: string}
+                    destination: {type: string}
+                    status: {enum: [live, waiting, listening, calling, stale]}
+                    reason: {type: string, description: Why it is not live or drops media}
+                    round_trip_ms: {type: integer, description: While it has an SRT peer}
+                    loss_ppm: {type: integer, description: Before repair}
+                    pid: {type: integer}
+                    pictures: {type: integer}
+                    malformed: {type: integer}
+                    overruns: {type: integer}
+                    connections: {type: integer}
+                    packets: {type: integer}
+                    packets_lost: {type: integer}
+                    packets_unrecovered: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/links:
+    get:
+      operationId: listLinks
+      summary: What each direction of each link measures
+      responses:
+        "200":
+          description: A link that is down keeps its last figures
+          headers: *read
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [link, from, to, delay_ms, jitter_ms, loss, burst_ms]
+                  properties:
+                    link: {type: integer, description: Tells apart links between the same two processes}
+                    from: {type: string}
+                    to: {type: string}
+                    delay_ms: {type: number, description: At least what the plant file states}
+                    jitter_ms: {type: number, description: At least what the plant file states}
+                    loss: {type: number, description: From 0 to 1}
+                    burst_ms: {type: number, description: How long a loss lasts on average}
+                    full_at_bits_per_s: {type: integer, description: Only if it has been full in the last 10 s}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/locks:
     get:
       operationId: listLocks
@@ -311,7 +378,7 @@ paths:
     delete:
       operationId: deleteSaved
       summary: Delete a saved salvo
-      parameters: [{name: id, in: query, required: true, description: As a salvo's, schema: {type: string}}]
+      parameters: [{name: id, in: query, description: As a salvo's, schema: {type: string}}]
       responses: *change
   /api/v1/saved/{name}/fire:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
@@ -418,7 +485,7 @@ paths:
       summary: Move flows and leadership away from a process
       requestBody: &onlyId
         required: true
-        content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+        content: {application/json: {schema: {type: object, properties: {id: {type: string}}}}}
       responses: *change
   /api/v1/nodes/{name}/undrain:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
@@ -478,11 +545,26 @@ paths:
           application/json:
             schema:
               $ref: "#/components/schemas/PlantFile"
-              required: [id]
               properties:
                 id: {type: string}
                 dry_run: {type: boolean}
                 force: {type: boolean, description: "Remove destinations that are routed, and sources that IS-05 sends"}
+      responses: *change
+  /api/v1/admin/plant/link-offsets:
+    post:
+      operationId: changeLinkOffsets
+      summary: Change link offsets on air, and leave the plant file as it is
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [link_offsets]
+              properties:
+                id: {type: string}
+                dry_run: {type: boolean}
+                link_offsets: {type: object, additionalProperties: {type: string}, description: "Times such as 80ms, by destination"}
       responses: *change
   /api/v1/admin/plant/lineage:
     get:
@@ -495,11 +577,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [name, digests, made_ns, recovered_ns, confirmed_ns]
+                required: [name, digests, made_ns, ports, news_ns, recovered_ns, confirmed_ns]
                 properties:
                   name: {type: string, description: "The plant's"}
                   digests: {type: array, items: {type: string}, description: "Of each edition's file, from the first"}
                   made_ns: {type: integer}
+                  ports: {type: string, description: "A tag of the ports that processes have kept, or zeros"}
+                  news_ns: {type: integer, description: Of the latest restart or change that its host started from}
                   recovered_ns: {type: integer, description: "Of the last forced recovery or restore, up to 5 s early"}
                   confirmed_ns: {type: [integer, "null"], description: When a quorum confirmed the edition}
         default: {$ref: "#/components/responses/Error"}
@@ -683,6 +767,11 @@ components:
         time: {type: string}
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
+        panel_numbers:
+          type: object
+          description: Names, in the order of their numbers
+          required: [sources, destinations]
+          additionalProperties: {type: array, items: {type: string}}
         saved: {type: array, items: {$ref: "#/components/schemas/Saved"}}
         settings:
           type: array
@@ -705,7 +794,7 @@ components:
     SalvoRequest:
       type: object
       additionalProperties: false
-      required: [id, routes]
+      required: [routes]
       properties:
         id: &id {type: string, minLength: 1, maxLength: 128}
         frame: {type: [integer, "null"], minimum: 0}
@@ -734,7 +823,7 @@ components:
       additionalProperties: false
       required: [id, outcome, frame, time, time_ns, rejected, routes]
       properties:
-        edition: {type: integer, description: "This and the next four answer a change to the plant"}
+        edition: {type: integer, description: "This and the next five answer a change to the plant"}
         changes:
           type: array
           items:
@@ -742,9 +831,17 @@ components:
             additionalProperties: false
             required: [change, kind, name]
             properties:
-              change: {enum: [add, remove, replace, relabel, retune]}
+              change: {enum: [add, remove, replace, relabel, retune, retime]}
               kind: {enum: [registry, router, node, link, source, destination]}
               name: {type: string}
+        link_offsets:
+          type: array
+          description: Of the destinations that are retimed
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              link_offset_change: {$ref: "#/components/schemas/Destination/properties/link_offset_change"}
         objections: {type: array, items: {type: string}}
         warnings: {type: array, items: {type: string}, description: Sources that would newly be out of reach}
         unprotected: {type: integer, description: Destinations that would lose their second plane}
@@ -816,7 +913,7 @@ components:
     LockRequest:
       type: object
       additionalProperties: false
-      required: [id, destinations]
+      required: [destinations]
       properties:
         id: *id
         destinations: &names {type: array, minItems: 1, items: {type: string}}
@@ -825,14 +922,13 @@ components:
     AcknowledgeRequest:
       type: object
       additionalProperties: false
-      required: [id, destinations]
+      required: [destinations]
       properties:
         id: *id
         destinations: *names
     SaveRequest:
       type: object
       additionalProperties: false
-      required: [id]
       properties:
         id: *id
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
@@ -843,7 +939,6 @@ components:
     FireRequest:
       type: object
       additionalProperties: false
-      required: [id]
       properties:
         id: *id
         frame: {type: integer}
@@ -856,7 +951,6 @@ components:
     UndoRequest:
       type: object
       additionalProperties: false
-      required: [id]
       properties:
         id: *id
         salvo: {type: string, description: Your last by default}
@@ -908,6 +1002,11 @@ components:
       additionalProperties: false
       required: [destination, time, status, summary, findings, events]
       properties:
+        link_offset_ms: {$ref: "#/components/schemas/Destination/properties/link_offset_ms"}
+        link_offset_auto: {$ref: "#/components/schemas/Destination/properties/link_offset_auto"}
+        link_offset_change: {$ref: "#/components/schemas/Destination/properties/link_offset_change"}
+        link_offset_needed_ms: {$ref: "#/components/schemas/Destination/properties/link_offset_needed_ms"}
+        link_offset_reason: {$ref: "#/components/schemas/Destination/properties/link_offset_reason"}
         destination: {type: string}
         time: {$ref: "#/components/schemas/Time"}
         status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified, unknown]}
@@ -1002,11 +1101,35 @@ components:
           $ref: "#/components/schemas/Levels"
           description: Of a third-party receiver, the route that gives it what it has now, if there is one
         status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified]}
-        alignment: {enum: [none, proven, assumed]}
+        alignment: {enum: [none, proven, assumed, bounded]}
+        within_us: {type: integer, description: The most by which its levels can be apart if they are bounded}
         protection: {enum: [none, single, both]}
         reason: {type: string}
+        link_offset_ms: {type: number, description: "In force. Events leave out this and the next four"}
+        link_offset_auto: {const: true}
+        link_offset_change:
+          type: object
+          description: The latest, which may be still to come
+          additionalProperties: false
+          properties:
+            frame: {type: integer, description: The first that moves}
+            time: {$ref: "#/components/schemas/Time"}
+            from_ms: {type: number}
+            to_ms: {type: number}
+            settled_frame: {type: integer, description: The first that has the new offset}
+            settled: {type: boolean}
+        link_offset_needed_ms: {type: integer, description: To survive the wanted route's loss with one plane down}
+        link_offset_reason: {type: string}
+        loss_spells:
+          type: object
+          description: How often each plane's path has lost packets in the last 5 minutes, if either has. Losses under 3 s apart are one spell.
+          required: [red, blue]
+          properties:
+            red: {type: integer}
+            blue: {type: integer}
         lost_frames: {type: integer, description: "In the last 10 s, while it keeps losing them"}
         alarm: {type: string}
+        number: {$ref: "#/components/schemas/Source/properties/number"}
         overbooked: {type: string, description: "A link of its route that is asked for more than its capacity"}
         lock: {$ref: "#/components/schemas/Lock"}
     Source:
@@ -1020,6 +1143,9 @@ components:
         site: {type: string}
         levels: {type: array, items: {type: string}}
         status: {enum: [present, absent, unknown]}
+        number: {type: integer, description: "By which panels know it, from 1. Only in a plant with panels or tally"}
+        tally: {enum: [red, green, amber], description: "From the mixer, while a lamp is lit. Amber is red and green together"}
+        tally_remembered: {const: true, description: "The mixer has not repeated it since every replica restarted"}
     Process:
       type: object
       additionalProperties: false
@@ -1032,4 +1158,4 @@ components:
         leader: {type: boolean}
         version: {type: string, description: "Of the program, as the process last reported it"}
         drain: {enum: [draining, drained]}
-        strain: {enum: [slow, full, overloaded, swamped], description: Only while the process is short of CPU time}
+        strain: {enum: [slow, full, overloaded, saturated, swamped], description: Only while the process is short of CPU time}

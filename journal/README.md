@@ -4,16 +4,29 @@ Each page records a design decision: the problem, the options with their figures
 [the manual](../README.md#manual) has the current ones. The experiments hold the comparisons and the designs that lost.
 
 [bugs/](bugs) has a page for each bug: who found it, how it showed, its cause, the fix and its test. Those that are open are in
-[the known issues](../README.md#known-issues). [The round of fixes for 0.6.0](fixing-0.6.md) says how they were found, and what went wrong.
+[the known issues](../docs/known-issues.md). [The round of fixes for 0.6.0](fixing-0.6.md) says how they were found, and what went wrong.
+[Merging the work that was set aside](merging-the-set-aside-work.md) says how 0.9.0 began.
 
 ## Media
 
+- [Being ready at the frame: stalls, loss, backfill and floods](ready-at-the-frame.md), with [`first-packets`](../experiments/first-packets)
 - [Trunks, joins and backfill](trunks.md)
 - [Backfill from far venues](far-backfill.md)
 - [Slots, in place of one tick for the plant](slots.md), with [`slots`](../experiments/slots)
 - [Appointments, and a node's wake-ups](appointments.md), with [`slots`](../experiments/slots)
 - [Runs: fewer bytes, fewer times](runs.md), with [`single-packets`](../experiments/single-packets), [`held-runs`](../experiments/held-runs)
+- [What a calm match day costs against 0.6.0](calm-cost.md)
+- [Compressed pictures as opaque frames](compressed-pictures.md)
+- [Gateways](gateways.md)
+- [Running the remote match](remote-match.md)
+- [A process keeps its ports](kept-ports.md)
+- [Channel maps](channel-maps.md)
+- [Crossing the features in the seeded search](crossing-features.md)
+- [Sound without a proof of one sample](wider-bounds.md)
+- [Big flows in the kernel](kernel-forwarding.md)
 - [Big pictures on every core](shards.md), with [`router-per-shard`](../experiments/router-per-shard)
+- [Threads by load, and no cliff](threads-by-load.md)
+- [One copy for many destinations](shared-levels.md)
 - [Big pictures: fewer passes over each byte](big-passes.md), with [`big-passes`](../experiments/big-passes)
 - [Choosing among equal paths](paths.md)
 - [Putting a foreign stream on the timeline](foreign-streams.md)
@@ -25,7 +38,9 @@ Each page records a design decision: the problem, the options with their figures
 - [Keeping to what an SDP declares](pacing.md)
 - [The real runtime](runtime.md)
 - [Sockets on real networks](sockets.md)
-- [Measuring links, in place of believing the plant file](measured-links.md)
+- [Links within a host, and the cost of waking](pipes.md)
+- [Measuring links, in place of believing the plant file](measured-links.md), with [`planned-jitter`](../experiments/planned-jitter)
+- [Choosing a link offset, and changing it on air](link-offset.md)
 - [Receivers, networks and controllers that are not ours](real-receivers.md)
 
 ## Clocks
@@ -33,10 +48,12 @@ Each page records a design decision: the problem, the options with their figures
 - [The clock bound](clock-bound.md)
 - [Jumps, queues and steps](clock-jumps.md)
 - [Clocks that step together](clock-testimony.md)
-- [Word of a clock, through every router](clock-word.md), with [`clock-costs`](../experiments/clock-costs)
+- [Word of a clock, through every router](clock-word.md), with [`clock-costs`](../experiments/clock-costs) and [`fewer-clock-wake-ups`](../experiments/fewer-clock-wake-ups)
 - [Long gaps, and first round trips on disk](clock-gaps.md)
 - [Crossing every link at every beat](every-beat.md)
 - [Keeping account of a link's two ways](link-symmetry.md)
+- [Noise on a long link](bugs/tight-long-link-holds-word-back.md), with [`fine-crossing`](../experiments/fine-crossing)
+- [A step behind an equal delay](bugs/step-hides-behind-an-equal-delay.md)
 - [What no measurement can check](unmeasurable.md)
 - [Needless mutes](needless-mutes.md)
 - [Using a host's disciplined clock](host-clocks.md)
@@ -46,8 +63,10 @@ Each page records a design decision: the problem, the options with their figures
 - [The salvo protocol](salvo-protocol.md)
 - [Naming frames from measurements](margins.md), with [`naming`](../experiments/naming)
 - [Time to mend a fetch, in place of arming](time-to-mend.md)
+- [Arming a salvo where the forecast is in doubt](arming.md), with [`arming`](../experiments/arming)
 - [Takes across long links](far-takes.md)
 - [A salvo's timeline, and what was taken out of it](take-timeline.md), with [`take-timeline`](../experiments/take-timeline)
+- [What held takes up on a calm Larkspur](late-takes.md), with [`late-takes`](../experiments/late-takes)
 - [Standby sources](standby.md)
 - [One state machine for a take](take-states.md)
 - [An as-run log that lasts](as-run-log.md)
@@ -68,6 +87,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The replicated log](log.md), with [`etcd-log`](../experiments/etcd-log), [`log-store`](../experiments/log-store)
 - [Old entries replay in a frozen copy](frozen-migration.md)
 - [Failing over within a few frames](failover.md)
+- [Losing the leader, and a full host](trouble-stays-small.md)
 - [Changing which replicas vote](voters.md)
 - [Nothing enters the log unless it applies](sound-entries.md)
 - [A registry that went back in time](gone-back.md)
@@ -75,6 +95,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Recovery copies the nodes' timelines](copying-timelines.md)
 - [Locks, undo, explanations, events and drains](operations.md)
 - [Changing a running plant](editions.md)
+- [Changing a plant of ten Larkspurs](large-editions.md)
 - [What a start may decide by itself](starting-unattended.md)
 - [Changes beside a process that is cut off or behind](laggards.md)
 - [Marked frames when the replicas return](returning-replicas.md)
@@ -82,6 +103,7 @@ Each page records a design decision: the problem, the options with their figures
 ## Interfaces
 
 - [The API's place beside the machine](api.md)
+- [Panels, their numbers, and hearing of a cut](panels.md)
 - [The web server under a crowd](web-server.md)
 - [Limits that locked others out](fair-shares.md)
 - [Changing credentials on air](credentials.md)
@@ -91,7 +113,10 @@ Each page records a design decision: the problem, the options with their figures
 - [The plant's time zone](time-zone.md)
 - [The NMOS registry](nmos-registry.md)
 - [IS-05 on top of the log](nmos-node.md)
+- [IS-08 as a view of the routes](is-08.md)
+- [What users call, on ten Larkspurs](calls-on-a-large-plant.md)
 - [Packaging and monitoring](packaging.md)
+- [Smaller differences between releases](release-differences.md)
 
 ## Speed and size
 
@@ -100,6 +125,8 @@ Each page records a design decision: the problem, the options with their figures
 - [The figures of release 0.4, beside the release before](figures-0.4.md)
 - [The figures of release 0.5](figures-0.5.md)
 - [What 0.8.0's fixes cost: earlier runs](figures-0.8.md)
+- [The figures of release 0.7, and why calm takes were slower](figures-0.7.md)
+- [The figures of release 0.9](figures-0.9.md)
 - [Larkspur on 12 cores](cores.md)
 - [The media path waits for memory](cold-memory.md), with [`huge-text`](../experiments/huge-text)
 - [The tail: stalls, margins and memory](stalls.md)
@@ -111,6 +138,10 @@ Each page records a design decision: the problem, the options with their figures
 - [A full host](full-host.md), with [`full-host`](../experiments/full-host)
 - [What the judge excused](judge-excuses.md)
 - [Busy hosts, slow machines and overload](weather.md), with [`weather`](../experiments/weather)
+- [Recording real machines, and replaying them](recorded-weather.md)
+- [Salvos between machines](salvos-between-machines.md), with [`starved-hosts`](../experiments/starved-hosts)
+- [Where the time goes](where-the-time-goes.md)
+- [What a stall costs on real machines](late-is-not-lost.md)
 - [Going wide](wide.md)
 - [Beside the peers](peers.md), with [`bare-router`](../experiments/bare-router), [`receive-calls`](../experiments/receive-calls), [`send-calls`](../experiments/send-calls)
 - [Ten Larkspurs, and separate machines](scale.md), with [`mended-paths`](../experiments/mended-paths)
@@ -119,6 +150,7 @@ Each page records a design decision: the problem, the options with their figures
 - [A surge at ten Larkspurs](surge.md), with [`denser-trees`](../experiments/denser-trees)
 - [A registry that takes more changes](registry-throughput.md), with [`trees-by-place`](../experiments/trees-by-place)
 - [Floods of small salvos](floods.md)
+- [A flood that was refused, though it was being served](flood-refusals.md)
 
 ## Checking and building
 
@@ -130,6 +162,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Plants drawn from a seed](drawn-plants.md)
 - [The independent check](independent-check.md)
 - [Tracing what the independent check found](independent-findings.md)
+- [The last independent check of 0.7.0](final-check-0.7.md)
 - [Trials for the kinds of bug that it missed](independent-trials.md)
 - [Undoing fixes, to see that their tests fail](undoing-fixes.md)
 - [Tests that were changed after they failed](changed-tests.md)
@@ -141,6 +174,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Reading the code against what it relies on](rereading.md)
 - [What the code relies on, with the documents open](dependencies.md)
 - [What CI costs](ci-cost.md)
+- [CI in lanes](ci-lanes.md)
 - [Ten folders, and six files to a compiler](layout.md)
 
 Two scripts serve the experiments. [`compare-designs`](../experiments/compare-designs) builds a commit with a patch and runs each of its designs in turn.

@@ -127,7 +127,7 @@ The replicas' memory is not flat. Their whole records were full after about 35 m
 
 ## Three fresh sets
 
-[The manual](../docs/scale.md#measured) has the runs of 400 s, on commit eb1d9f9. The three sets ran at the same time, and no machine was picked or left out. Release 0.3.0 ran on each just before, for only 40 s.
+[The last section](#one-larkspur-and-two-before-salvos-were-armed) has the runs of 400 s, on commit eb1d9f9. The three sets ran at the same time, and no machine was picked or left out. Release 0.3.0 ran on each just before, for only 40 s.
 
 | Set | Release | Clean frames | Salvos failed | Cores | A room's datagrams; task switches |
 |---|---|---|---|---|---|
@@ -145,3 +145,19 @@ A run of that length needs dates that are steered throughout. Each run also ende
 Two Larkspurs failed (91.5% clean, on 77 cores). A room's machine took in 33,900 datagrams a second, three times as many as in one, and its round trips were 8.6 ms at the median.
 Routes between regions have less slack and are hurried, which is the likely cause. Five would need about 205 such machines and 200 Gbit/s, and ten 410, and were not tried.
 Ten with thinned media were started on 123 machines, but gave no record: a witness needed more than the 4 s that it was given to load the plant. It now has 12, and the run was not repeated.
+
+## One Larkspur and two, before salvos were armed
+
+One Larkspur with its full media and `--breakaways 0`, on 44 machines, for 400 s on each of three fresh sets of machines. The AMD EPYC virtual machines had 4 cores each (6 for a venue), shared their hosts,
+and were joined by tunnels that use their cores. They lost 1 to 2% of their CPU time on average, and one room's machine in the third set was starved.
+
+| Set | Clean frames | 500-route salvos failed | The others' median, ms | Single takes failed | Cores | A room's machine: datagrams, task switches a second |
+|---|---|---|---|---|---|---|
+| 1 | 98.71% | 90 of 200 | 62 | 228 of 19,805 | 18.4 | 10,400; 49,800 |
+| 2 | 99.96% | 8 of 199 | 65 | 22 of 19,587 | 18.3 | 10,200; 43,600 |
+| 3 | 97.82% | 95 of 200, or 73 without the starved machine's routes | 89 | 338 of 19,839 | 19.7 | 10,600; 49,300 |
+
+The hosts' dates were set once, and drifted up to 16 ms apart. The judge allows a frame 5 ms by its own host's date, so drift makes good frames read as late: 97% of the first set's lost frames, and 46% of the third's, were late and not marked.
+Keep the dates disciplined for such a run. No frame was misaligned, and the judge failed every run, for lost protection or marked frames.
+
+Two Larkspurs on 84 such machines played 91.5% of their frames in 20 s, and failed all 20 salvos: round trips to the core had doubled and more.

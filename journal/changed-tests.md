@@ -584,7 +584,7 @@ The reader made these changes, and they have had no second reading.
 |---|---|
 | judge: a restarted node may wait for three writes of a slow disk, once most replicas have gone down | The judge was wrong: without a quorum no routes are promised, and after such a restart all replicas must vote. Without the excuse, seeds 1100041695 and 1100095578 lose frames until 6.79 s and 7.62 s, about 0.12 s after the slow writes end. Those seeds need only one write. In six drills with disks that stayed slow, one needed two, four needed three, and one more than that (see below). So three is not too many. |
 | judge: a put-back may wait for a slow disk's last write | The judge was wrong: a put-back must be committed. Without the excuse, seed 1100094206 is accused at 9.45 s. Its followers restarted at 4.8 s on disks that took 4.4 s a write. One follower's slow disk is enough, as it already was while the fault lasted. The unit test holds the limit to within 200 ms. |
-| `Studio::play` drops sound whose cohort is out of step with the picture's | The real output marks such sound, as the brief allows. So `Spare.TwoThatAreTakenTogetherAtOnce...` may pass by marking, but it must also recover. The rig has its own copy of the rule, and `Pairs` checks the real one. |
+| `Studio::play` drops sound whose cohort is out of step with the picture's | The real output marks such sound, as P3 allows. So `Spare.TwoThatAreTakenTogetherAtOnce...` may pass by marking, but it must also recover. The rig has its own copy of the rule, and `Pairs` checks the real one. |
 | `Studio::play` does not look for torn pictures in a studio that paints their tops | Only two new tests paint them. |
 
 The three seeds pass by these excuses, and **show no fix** to the product.
@@ -914,3 +914,242 @@ A model that had written none of these changes read them, and ran none.
 | `nmos_node.ReceiverFirst` sends a tone and its rival [from one thread](bugs/nmos-tests-and-stalls.md) | The same assertions. **A little easier,** since the rival never sends first. |
 | The test of a receiver that stays away is simulated, as `editions.DepartedReceiver` | Stricter, with one try. **Narrower,** since it runs no real processes. |
 | A real drill on few CPUs [asks again with all of them](bugs/judge-lacks-a-collapsed-registrys-word.md) | Stricter. One lookup that is not answered now fails it. CI runs no such drill. |
+Changes since a498824d, in four parts. Each part was read against its diffs by a model that had written none of it.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| judge: a refusal because a node "was not ready in time" can be founded | **Looser by one cause**, and the reason holds. It needs a salvo that requires all, a wait of 1 s, and a fault. The excuse for a stalled host checked neither of the first two, and now does. |
+| National's 378 monitors take a pair of channels | **Looser.** The load is the one intended, but the judge cannot see two-clock misalignment on those monitors. It still can on those of 16 channels. |
+| judge: it follows the link offsets that the plant announces | **Looser.** A fixed offset that moved unasked passed, if status announced it. That is `mislabelled` again in a run that asks for no change to the plant. In one that does, the announced figure is still not held to the one asked for. |
+| themes `host-stalls` and `narrow-link` draw less | **Milder** than their first draft, which no plant could play through. But the search now fills a link for 1.2 s at most, so it hardly meets the refusal for a full link. The judge calls that refusal unfounded, which is a known issue. |
+| `JitterIsPlannedFor...` became `JitterIsMeasured...` | **Looser**, though new in this release, and its author did not list it. Plans no longer count jitter, as the manual says. |
+| three tests of restored devices | Stricter about wrong media, but **less plays**: an unregistered sender on a new port is muted. The reason holds, since it cannot be told from a later device. The changelog says so. |
+| the guarantees | **Two promises are weaker.** Outputs beyond a link with no `max_asymmetry` may be early or late by half its asymmetry, which does not affect alignment. A node that is not ready is left behind, and gets a later frame in the reply only if it was known to be that slow. `tolerance` applies only where it is stated. |
+
+### Looser, and made strict again
+
+| Change | Verdict |
+|---|---|
+| `Lead`: the rest do not wait for a slow node (now two tests) | Stricter at 90 ms. At 350 ms it let the slow node miss. The bound of 300 ms had a reason, and the miss had none. It again needs a later frame in the reply, and no miss. |
+| `Lead`: a lock just after a take keeps it | **The reason did not hold.** At 300 ms no node is left behind any more, so the test lost its case, and at 400 ms the old bug was back. It now runs at both, and the bug is fixed. |
+| `late-pair-on-a-long-link` has seed 7 for 2, and took any count of frames | Looser without need. The count is exact again. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `lossy-planes`, `rejoin-as-a-link-grows`, `links-shorten-unannounced`, seeds 5100019862 and 7700541585, and known issues of `Adopted` and `RealLinks` became ordinary tests; `ALongLinkCostsOnlyItsDelay` | Stricter. |
+| seeds 2400001063, 8300028755 and 10500017857 became ordinary drills | Stricter, but they **show no fix**. |
+| `LeftStream`, two tests | As strict. A tail must outlast 200 ms and end on the answer, and a lost answer has a test. |
+| `Forwarder`, two tests, have a larger picture | The same packets and limits. Pacing has an exact new test, at 320x180. |
+| `Takes.AwaitsMediaOnlyOnItsFrame...` | As strict. It asks on both sides of the frame. |
+| `LargeSalvo` | As strict: a new upper bound at 200 sources, and the old lower bound at 1,000. |
+| `LostReschedule`, two tests | Stricter: they need the true frame. The doubt keeps a test. |
+| theme `recovery`; the new theme `offset-changes` | A quarter of the first's seeds draw a new case in place of the old. Only its description was read. The second starts from a high seed, so lower ones keep their drills. |
+| two tests of the tilt became `LinkMeter.*` | As strict. The tilt is gone, and the same cases are held of the one-way figure. |
+| `RealLinks` gets its lean from `max_asymmetry`, or 24 ms of delay | As strict, with the same figures. |
+| `seed-3100012088` has a shorter link offset | As strict. It keeps an open bug in view. |
+| judge: the lean that it excuses, and the splits that it counts | Stricter. It excuses 0 or 10.5 ms where it excused 30. |
+| the `virtual-machines` drills replay traces in place of drawn stalls | The limits are the same, and the reason holds. Their author did not list it. |
+| `Drift` | Stricter. It expected the black frame, which was the bug. It now allows none, and counts each repeat or drop. |
+| judge: `tolerance` | As strict where none is stated. No test showed that it catches a false `bounded`. One now does, for a destination with no tolerance. |
+| judge: mapped or converted sound, and a marked level's label | As strict. Every byte is compared at the frame's own samples, and a slip is `corrupt`, which no fault excuses. Refusals are judged by the product's `can_play`, as they were by `can_feed`. |
+| the workload, and odd seeds from 70,000,000,000, take channels | Their author did not list it. |
+| judge: compressed frames; `Marks.EachIsCountedUnder...` | As strict. A frame's bound, length and every byte are checked, and a marked one must equal its black frame. Each mark must still give exactly one violation. |
+| `Sdp.SamplesParse` and `RefusalsNameTheCause` | Stricter, and as strict: no sample may be refused, and the same refusal is checked with H.265. |
+| `ReadSalvo` accepts a request with no id | As strict. An empty id is still refused, and fresh ids must be valid and differ. |
+| `Life`, `SpareStreams`, `Stored`, `ReplacedDestination`, and a new test of a lull, which gained 2 s of settling | Only the set-up changed. |
+| `Ptp.TsharkDecodes...`; the takes' summary | Both are still exact. |
+
+## Twenty-fifth reading
+
+One more model read what those readers changed, and the last changes before the release. It had written none of them. Nothing was built or run, so counts of seeds are their authors'.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| `noise-on-a-long-link` became an expected failure | **Looser.** It had to lose no frame, and now must lose exactly 48, all as `clock_bound`, with the same seed and events. The bug is older: 5 of 18 seeds failed at a498824d, and 7 of 18 after links were measured each way. That is too few to rule out a decline. No ordinary drill has taken its place. |
+| the simulated `wan` splits a batch only for a rate limit, jitter or single losses | **Looser: the load was lightened after a drill failed.** Small National went from 66 to 81% of frames clean to 99.9%, and that is no gain in the product. The reason holds as far as it goes, since the mock for real processes had that rule already. But neither shows that a real network's datagrams merge. It also changes `national`, the search's bursts, and the bursty links of `bench/link_offsets.py`. The expected failure `unmerged-datagrams` keeps the split case, on a smaller plant. |
+| `clock-queues` no longer has to fail without the flywheel; `queues-at-a-room` does | As strict for a destination: no frame may be marked with the flywheel, and frames must be lost without. **Looser for a source**, where no drill now shows that the flywheel is needed. The reason holds: a source's limit of 500 ppm is a second defence. |
+| `Links.ANeighbourThatKeepsFallingSilent...` pauses a source's node | As strict there, with the same times. **Looser for a node that only outputs**, whose link had to go down after 250 ms. That is by design, and a new test pins it: up after 500 ms, and down after 730. |
+| expected failure `seed-41700006551` was deleted when it passed | **Less is covered**, and no fix was named. It could have become an ordinary drill. It was new in this release, and two seeds still show its issue. |
+
+### Passing by chance, or made to fail again
+
+| Change | Verdict |
+|---|---|
+| `seed-7310000453` became an ordinary drill | Stricter, but it **shows no fix**, and its issue now has no test. It is the second seed of that issue to pass by chance, and other noise may fail it again. |
+| expected failure `advised-offset` has seed 211 for 124 | The pattern is the same, and the open bug stays in view. But the seed was picked, as the one of seven that fails, and any count of lost frames satisfies it. On a slightly earlier build it lost none. Nothing holds seed 124 to its pass. The ordinary `advised-offsets` draws no bursts in its six seeds. |
+| expected failure `seed-10500000956` gained 1 ns of jitter | As strict. That splits its batches as before, and it expects the same refusal. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `late-pair-on-a-long-link` expects exactly 6 frames | Stricter than any count. Seed 2 and its 57 frames are no longer run. |
+| `SlowNodeLock` runs at 300 and 400 ms | Stricter. At 400 ms it infers that the node was left behind from the short lead, and does not assert that the route was rescheduled. |
+| `Lead.TheRestDoNotWait...` | Stricter: a later frame in the reply, and no miss at any node. |
+| judge: a stalled host excuses "was not ready in time" only for a salvo that requires all and waited 1 s | Stricter: the excuse only gained conditions. No forgery came with it. |
+| judge: a fixed link offset may not move unasked | Stricter, with a forgery that it catches. Any request to change the plant, unless it is rejected, turns the check off for every destination. |
+| `e2e.ChannelMaps` restarts through a helper; the panels' test of a fixed body also saves and deletes | The same assertions, and two more. |
+| expected failure `seed-10000777680` was added and deleted | Not listed by its author. `seed-10500000956` expects the same refusal under the same theme. |
+| `step-within-jitter`, and the tests of gateways, arming, budgets and compressed inputs | Additions. The first accepts a mute of any length. Its ordinary twin, `tolerance-steps`, fails on 3 of 40 seeds. |
+
+## Twenty-sixth reading
+
+| Test | Change | Verdict |
+|---|---|---|
+| `nmos_node.Backups` | It padded a time's nanoseconds, which the API never has. | The old test was wrong on three frames in 25. As strict. |
+| The checker's `shed no_trace` | A look-up that overlaps a later sending may see it. | The old check was wrong. The new one is a little looser than it need be: it also passes over a look-up beside a sending that spends no id. Its forgery is still caught. |
+| `drills/replant.toml` | Its salvo goes 0.3 s after the expectation that it raced. | The old drill was wrong. As strict: its limits and deadlines are unchanged. |
+
+## Twenty-seventh reading
+
+Changes since ff4586c3. Each was read by a model that had not written it.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| judge: it knows the refusal "has no CPU time" | **Looser by one cause**, and the reason holds. It let a cue over 2 s ahead be refused, and after a host's stall a forced take too. **Both are caught now**, with forgeries, and so is such a cue under "cannot keep up". Any stall of the named process still founds it, however slight, and a take away from an absent source is not checked. |
+| `e2e.RemoteMatch` is skipped if each lost frame has a stall of the host beside it | **Looser**, though new in this release, and the reason holds. A wait of 5 ms for a CPU counts, so on a busy host it says little of frames. A skip also left out the tones, which are **checked again** whenever the recording lost nothing. |
+| `seed-10500017857` is an expected failure again | **Looser.** Its pass was luck: about 8 of 20 seeds of noise fail, before and after. It no longer guards the rule for late clock messages. |
+| a drill that is expected to fail tries 40 more seeds | Looser only about when a bug counts as gone. No drill that must pass is retried. |
+| `BigStreams.ArriveWholeInOrder...` | Order, bytes and delay are as before. It no longer shows pictures moving while the machine sleeps, which went by design. |
+| `Flood` has disks of 200 ms, not 100 | The same assertions, and refusal now starts at 150 ms. Nothing pins that limit between 60 and 200. |
+| `nmos_node.LateSender` has one replica and stalls of 400 ms, not three and 950 | Milder, since at 1 s a disk counts as stuck. It now proves that a start was late. |
+| an edition's `sources` and `destinations` are optional in `openapi.yaml` | The short reply omits them. Other tests read both from the full one. |
+| the `clocks` theme draws masked steps | An addition, but with 32 ms more link offset, so it leaves out what the guarantees leave out. |
+| `surge_bench`'s model does not charge for writing the as-run log | Another thread does that in the product. The model's figures before and after cannot be compared. |
+
+### Passing by chance, or made to fail again
+
+| Change | Verdict |
+|---|---|
+| seeds 41700005081, 610047317 and 1310002175 became ordinary drills | They **show no fix**, though none failed with 400 other seeds of noise. |
+| expected failure `unmerged-datagrams` has 0.35 CPUs, and passes as an ordinary drill with 0.5 | It still shows its own fault: 23% of frames are clean, and all are if batches are not split. Small National with split batches was 58% and 91% clean in two short runs. |
+| expected failure `seed-53000015403` | It is the judge that is wrong: it wants an acknowledged take undone. |
+| `LossyPlane.IsNoProtectionWithTimeForOnlyOneRequest` seeks lost frames at 100 ms, not 105 | At 105 ms it passed by chance. It asserts the status at both. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `stall-overflows-a-socket`, `slow-room`, seed 41700001721, and known issues of `Arming`, `LongSchedule`, `Gallery`, `LossyPlane` and `ChannelMaps` became ordinary tests; `AloneComeByShards` | Stricter. |
+| the simulator's sockets deepen under load; `SmallBuffers`, `Library.HasLimits`, `cli.EndToEnd.Api` | Each follows the product's new limits exactly. |
+| judge: it reads ring layout 2 | Only from a node that asked for it, and every byte is checked. |
+| `EndToEnd.Secrets` and `Replicas`, `gateway.EndToEnd`, `FreshPreview` | They wait for a condition, and then assert the same. The last resends a take only for "no path carries". |
+| real drills with a `wan` use no shared memory | Right: it would pass the weather by. |
+| `witness --late` | An addition. Without it a late witness is refused, as before. |
+| `docs.Links` | The journal is checked in the checkout, since it is not installed. |
+| new signatures, renamed fixtures, shared set-up, and `surge_bench`'s new counters | No assertion changed. |
+
+## Twenty-eighth reading
+
+A model that wrote none of these read the changes from 6efe4b58 to 2e75c023. It ran no sabotage against the judge.
+
+| Change | Verdict |
+|---|---|
+| `RareBursts.*`, `LossyPlane.ItIsNoProtectionBetweenRareBursts`, `PlaneTrustTest.Relapses...` | **Looser, with a weaker promise.** The tests now require `both` from a plane that they then show to lose frames. On real processes, with a burst every 5 s, `both` was read 36 times in 100, against 0 before and 40 in 0.6.0. |
+| `KnownIssueSoftirq...` | **Looser.** The arithmetic is tested, but nothing tests that the kernel's load reaches the gauge. |
+| judge: a link that is full | Narrow: it needs a recent rate limit on the named link, below the demand. Demand is every flow asked for, whether or not it crosses that link. Its drill was deleted, and its unit test passes over the path from weather to judge. |
+| judge: a take replaced before a forced recovery | Sound. It needs most logs lost, an accepted recovery after that, and a later take on the same levels. |
+| judge: undo of a cancelled take | Sound. It needs a cancel with no doubt, and its test still charges both wrong sources. |
+| a drill's operator resends `apply` | Sound: only with no reply and no way to a replica, for 5 s. |
+| `Ports`, `AFrameWithNoMarker...`, PTP lengths, four seeds and `takes-as-venues-move` | As strict, or stricter. |
+| temporary files of three tests; the harness follows kept ports | No assertion changed. |
+
+## The reading of the merge
+
+A model that wrote none of the changes read every test, drill and rule of the judge that 99391646 has, against the merge of a124d363. It compared the names of all three's tests.
+No test that passed at 99391646 was then an expected failure; [one seed has become one since](#after-bbde4509). Old forms were run only where a row says so.
+
+### Looser, and made strict again
+
+| Change | Verdict |
+|---|---|
+| `RecurringLoss.*` went with the [time to mend a fetch](time-to-mend.md) | Its drill, `salvos-on-a-lossy-plane`, is unchanged: none of 591 big salvos failed on 12 seeds. But a cue is never armed, and at 5% loss one of 72 with 150 ms of notice split. **The time is back** for salvos that cannot be armed, and `cue-on-a-lossy-plane` holds it. |
+| judge: sound that failed its check was read again as if it were mapped | That reading can skip a capture time. Now only mapped or converted sound gets it. |
+| judge: the lean across a link that is longer than stated | It excused half the stated asymmetry more than before. It is the lesser of both rules now. |
+| `EndToEnd.Replicas` and `Secrets` waited for six takes | They must again have been made during the change. Three runs of each passed. |
+
+### Still looser
+
+| Change | Verdict |
+|---|---|
+| Salvos on a lossy link that is **full** | No test held it, and [it is worse](time-to-mend.md#beside-arming): `KnownIssue.salvos-on-a-full-lossy-link`. |
+| judge: a take replaced before a forced recovery; a put-back that restores a take whose cancel is undecided | Each is one new excuse, for a drill that the old rule failed wrongly. Both keep to P1 and P2 as written, and have forgeries. |
+| judge: three new grounds for a refusal | Each follows a documented refusal, and needs its cause. |
+| a drill's operator resends `apply`; the checker's `shed no_trace` passes over an overlapping look-up | The old forms were wrong, as read above. |
+| `clock-queues` need not fail without the flywheel | It was run so, and passes. Only `queues-at-a-room` shows the need. |
+| `RestoredDevice` and its kin | An unregistered device on a new source port had to play, and is now muted. It cannot be told from the later device, which `RestoredAndMoved` now requires to be muted. The old assertion is kept for the old port. Less plays, and less is wrong. |
+| `LossyPlane.KnownIssueItIsProtectionWhile...` starts 370 ms later | The time was picked so that its premise holds. It is an expected failure that 99391646 lacks. |
+| `.ci/run` | Most real plants under ASan, and `launch` under TSan, have moved to `scripts/soak`. The release build runs everything. |
+
+### Following a documented feature, as strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `Lead`, `LargeSalvo`, `Flood`, `Life`, `SpareStreams`, `Forwarder`, `LeftStream`, `BigStreams`, `Links`, `SmallBuffers`, `RealLinks`, `LinkMeter` | They follow arming, paced backfill, shards and one-way figures, as read above. |
+| `Library.HasLimits`, `QueryLimit`, the size of a body, `Ptp`, `Sdp`, `ReadSalvo`, `cli.AsTyped` | Exact at the new limits and formats. |
+| `ReplacedDestination`, `LoggedEdition`, `UpkeepOfRings`, `Stories`, `Stored` | Only the set-up changed. |
+| judge: moving offsets, `tolerance`, compressed frames, layout 2 | Each applies only where the plant has it. `shows_old_source` is stricter. |
+| the search | Seeds below 2,000,000,000,000 draw no new theme or feature. |
+| `LateSender`, `FreshPreview`, `Drift`, `LongSchedule`, `noise-on-a-long-link`, `replant` | The stricter form, that of 99391646, stands. The tests of locks in steps and unmarked slips went with those features. |
+| `RareBursts`, and the expected failures that became ordinary | Stricter. |
+
+### After bbde4509
+
+Another model that wrote none of them read the changes up to 980a6cca, and those to CI in a918ad0e and cff0eba7. It ran nothing, so the counts of seeds are their authors'.
+
+| Change | Verdict |
+|---|---|
+| `router-steps-far-away` has seed 2, and its seed 1 is `KnownIssue.router-steps-beside-noise` | **Looser.** That run passed at 99391646, and is now expected to fail. Of 20 seeds, 5 failed there and 6 here, so the bug is old and no rate is shown to have changed. [Since undone](#two-picked-seeds-taken-out). |
+| `slow-room` has seed 2 | **Looser** than at a124d363: the seed was picked to pass. Seed 1 meets `KnownIssue.salvo-as-a-link-grows`. 99391646 lacks the drill. [Since undone](#two-picked-seeds-taken-out). |
+| `noise-beside-a-cut`, `far-noise-after-a-fault`, `seed-905000003689` and `seed-1487` are ordinary | **Not shown to be cured.** They were rare before, and new noise may only hide them. Nothing now shows these bugs, so the manual lists them with no test. |
+| `saturated-host` | Unchanged, but it passes by chance: 24 of 60 seeds fail, against 16 at a124d363. |
+| `seed-905000002838`, `seed-61200000670` and `seed-83000003474` are ordinary | Stricter. At least 36 of 40 seeds failed before, and none now. |
+| eight expected failures have new seeds, and `must_show.sh` is gone | As strict, with the same patterns. Nothing tries other seeds. |
+| judge: a hidden delay beyond a stated one widens `max_asymmetry` (8f88a692, undone by 980a6cca) | As strict as 99391646, or stricter. The lean is capped at the hidden delay, which was the old excuse. Its only other reader excuses less for a wider figure. |
+| judge: answers to changes of a link offset in either order | It follows a documented feature. Each frame is still held to the offsets that were answered. |
+| `seed-2100000022428` expects 503 and asks again | As strict: both answers are exact, and the second is the old one. |
+| `erase` in place of `remove`; new tests and drills | No assertion changed. |
+| CI in the release build | Its two stages still cover every test, and no drill or named test of 99391646 has gone. |
+| lanes | No test skips for its lane: those that count CPUs need two, and have them. A plant in a lane of three no longer leaves a CPU free for its disk, which needs six. |
+| skips | A real drill that is inconclusive, and now `e2e.RemoteMatch` on a host that stalls, end as skipped. CI passes then, and its summary does not list them. |
+| sanitizers; tests at `-O1`; remembered passes of clang-tidy | Only real plants have moved to `scripts/soak`. A pass is remembered by its sources, headers, flags and checks. |
+| eight copies of scripts that showed bugs of earlier releases | Each keeps its verdict. Six name a frame, to pass the documented budget for big salvos, and one replaces its output by a new level, since a link offset now moves on air. The eighth cuts a node and a replica off separately: it follows no change in 0.9.0, since its original cannot run on 0.8.0 either. |
+
+### Two picked seeds taken out
+
+These are their author's verdicts. [A second reading](#after-9f9e89b3) follows.
+
+| Change | Verdict |
+|---|---|
+| `router-steps-far-away` has its own seed again | As strict as 99391646. [A rule was corrected](bugs/two-clock-audio-muted-by-noise.md#two-late-messages-beside-a-routers-step), and 9 of 100 seeds fail where 17 did. |
+| `KnownIssue.router-steps-beside-noise` has seed 7 | It is the first seed that shows what is left: noise as large as the step. |
+| `slow-room` has its own seed and limits again, as `KnownIssue.slow-room` | **Not fixed**, and it passed at a124d363. [The cause is open](bugs/salvos-miss-their-frames.md). |
+| `slow-room-1` to `slow-room-10` are new | Each asserts every promise. Their limits were set from these ten runs, and are **looser** than the drill's: one big salvo may fail, the others may take 260 ms, and the median 170. Eight of the ten meet the drill's own. |
+
+### After 9f9e89b3
+
+Another model that wrote none of them read the changes up to 573b3422. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| judge: a frame is timed by the due time that it states | As strict. At the end, each stated time must be exactly one that the announced changes give. With no change of offset the rule is that of 99391646. |
+| judge: an old offset on a node that may not have heard; the frames that a jump down overtakes | **Looser** than before. 99391646 has no such change. The judge does not know when the node heard: it infers that from the faults, and any fault that aims at the node or touches all its ways counts, however mild. So a node that ignores a change passes until 2 s after such a fault. Its frames must still be whole and on time by the old offset, its takes must keep their instants, and it may not go back. Each limit has a forgery. |
+| `seed-2100000001435` and `seed-2100000020264` are ordinary | The judge and the manual changed, and the nodes did not. The jump has left the known issues for [the feature's page](../docs/link-offset.md#changing-it-on-air), which now also admits a slow registry, and late frames after a fall. |
+| judge: the time of a logged cut; `Offsets`; `cue-on-an-old-offset` | Stricter. The judge allows under a frame period, and the unit tests are exact. |
+| the search's operator `asks_again` | **Looser** than before, but it follows [a documented answer](../docs/recovery.md). It repeats on any 503, whatever the reason, so a recovery that is wrongly refused for up to 2 s now passes. Only one theme's last recovery or restore does so, and it must still be accepted. |
+| `slow-room` | **Looser** than before, and 99391646 lacks it. Ten seeds run where one did, but no passing test holds the drill's own limits. One failed big salvo and 260 ms on every seed would pass, though eight seeds do better. |
+| `router-steps-far-away`; `router-steps-beside-noise` with seed 7 | The first is as strict as 99391646 again. The second shows less, since less is left. The clock's rule is less wary than it was, and has no unit test of its own. |
+| smaller compressed test pictures; `seed-2100000041758` | As strict. The judge is unchanged and checks every byte. The false alarm came from the signal, and a new test cuts it after every packet. |
+| `seed-2100000046350` and `seed-2100000048175` are ordinary | Stricter, with the same events. Only these two seeds hold the fixes. |
+| ASan and UBSan with Clang | As strict for the product: the same flags, and its SIMD copies stay off. Three preloaded mocks are no longer instrumented, under TSan too. No build now has GCC's ASan or UBSan. |
+| `scripts/soak` goes on after a failure; `Floods.KnownIssue` | The first is stricter. The second is a new test, which replaces none. |
+
+The changes to locks and to a restore's refusal act before an entry is proposed. A cut's time is a new field that old entries lack. So no stored log replays differently.

@@ -117,3 +117,20 @@ Those are real processes on an 8-core machine: a quarter Larkspur on its first r
 
 The counts repeat within 1%. The cores are noisy: all five save 0.2 to 0.7 of a core, and the single rows cannot be ranked. Take time was not compared, and none of them is on a take's path.
 A room's machine gains little, since its links were slow already: 50 clock datagrams a second on each, where there were 82.
+
+### Further cuts, none of which was kept
+
+Clocks were 42% of an idle plant's CPU, so we looked again for messages and wake-ups that prove nothing. Nodes that capture nothing already make only 50 exchanges a second, and sources 350.
+[`fewer-clock-wake-ups`](../experiments/fewer-clock-wake-ups) has a switch for each cut. These are real processes with no routes, over sockets, in two rounds of 5 s by `bench/wake_ups.py`.
+
+| Cut | Half Larkspur: sends | wake-ups | cores | `many-nodes-quarter`: sends | wake-ups | cores |
+|---|---|---|---|---|---|---|
+| none | 23,900 | 12,100 | 1.38, 1.18 | 38,800 | 21,200 | 1.76, 1.48 |
+| nodes that capture nothing ask half as often | 22,800 | 12,200 | 1.51, 1.09 | 35,600 | 20,800 | 1.76, 1.76 |
+| a source's router sleeps through beats at which it need not send | 23,900 | 11,800 | 1.56, 1.07 | 38,900 | 20,300 | 1.89, 1.88 |
+| the last, and sources make do with 8 ms | 22,700 | 10,300 | 1.19, 0.99 | 38,300 | 18,600 | 1.87, 1.88 |
+
+The host was crowded, so the cores show no gain that can be told from noise, and only the counts are firm. The first cut halves what those links' meters see of loss and queues, for 5 to 8% of the sends.
+The second saves 3 to 4% of the wake-ups, and a source with one parent left is then answered too seldom to show a blip of 4 ms. The third saves 12 to 15%, and gives up such blips everywhere.
+
+With links in shared memory the clocks send no datagrams within a host. Their own code is then 9% of an idle plant's samples, and no function of it has 1%. The rest of their cost is the wake-ups that the shortest blip needs.

@@ -47,5 +47,5 @@ The node holds the answer: a committed timeline, and the state of each take.
 ## Limits
 
 - A node that has restarted holds nothing, and gets the log's routes.
-- A lock made since the recovery [splits a lost all-or-nothing salvo](bugs/recovery-splits-a-lost-salvo.md), if its node is away until the frame.
+- A lock at an absent node judges a lost saved salvo by [what played when it was scheduled](bugs/recovery-splits-a-lost-salvo.md).
 - Copied routes are not checked against capacity. To refuse them would be to switch outputs back.

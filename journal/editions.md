@@ -2,6 +2,7 @@
 
 Every id was a position in the plant file: in trunk labels, log entries, ports, rings and clock stamps. One camera inserted at the top
 renumbered all that followed, so any edit meant a restart. The options were weighed by argument, and only the chosen ones were built.
+[A later page](large-editions.md) takes the building out of the log's `apply`, and the whole catalog out of the entry.
 
 ## Ids
 

@@ -75,7 +75,58 @@ Start failed none either: salvos 47.4 and 56.9, singles 23.2 and 38.5, and in th
 
 Beside 0baf83d, Start failed none of 40 salvos (48.1, 58.2) and 3 of 3,895 singles (23.1, 39.2; in the room 33.4). Its runs were shorter, to save time, so they had less chance of a bad tail.
 
-The manual's router, relays and changes a second are single runs of e1cdd3c. Its nodes' pictures, and its second run at 6,000 changes a second, are 0baf83d's.
+Below, the router, the relays and changes a second are single runs of e1cdd3c. The nodes' pictures, and the second run at 6,000 changes a second, are 0baf83d's.
+
+## Full-size pictures
+
+`bench/wide.py hd-router hd-node` adds 1080p50 10-bit flows, in steps of 2 s, until a frame is not clean. Each row is one run. The host withheld 1.4 s from the router's clean step, and 1 s from all the nodes' steps.
+A step that breaks a promise ends `hd-node` with no figure, so the nodes' steps of 12, 16 and 24 flows were run one at a time, with its `through_node`.
+
+| | Cores given | Flows clean | Cores used | The next step |
+|---|---|---|---|---|
+| through one router | 8 | 32 | 7.1 | 48 lost frames, and were up to 165 ms late |
+| through a bare loop that only forwards | 8 | 44 | | |
+| out of one source node | 4 | 16 | 2.8 | 24 lost 99% of frames |
+| into one output node | 4 | 24 | 2.6 | not tried |
+
+The kernel sets most of the limit, and hosts differ. On an 8-core Zen 5 machine with nothing withheld, a router of 0.4.0 carried 32 flows on 4 cores in ten runs of ten
+(a bare loop 58 to 69), and a node sent or received 24. [The journal](shards.md) has those runs.
+
+## Changes a second
+
+`build/surge_bench --cpus 8 --watchers 50 --seconds 8 --surge 1 --changes N` gives three real replicas the routes of ten Larkspurs, with stand-ins for the nodes.
+Each row is one run, and has too few big salvos for a p99. No request was refused: the takes that failed missed their frame.
+
+| Changes a second | Withheld, s | Takes failed | Small salvos: median, p99, ms | Big salvos: median, slowest, ms |
+|---|---|---|---|---|
+| 6,000 | 1 | 1.3% | 36, 61 | 64, 80 |
+| 6,000, on another host | 1 | 1.3% | 36, 66 | 80, 114 |
+| 15,000 | 0 | 0.59% | 40, 68 | 71, 103 |
+| 30,000 | 3 | 1.3% | 48, 93 | 94, 139 |
+
+## Beside other relays
+
+`bench/peers.py --seconds 1.5 --relays fabric gst base` sends the same L16 audio through each relay on the same 16 CPUs, and checks every
+byte that comes out. The peers are GStreamer 1.22's `udpsrc ! multiudpsink`, and a baseline with one thread that reads and one that makes a
+call for each packet. The fabric's cost is that of all its processes: input nodes, two routers in a row, output nodes and a replica.
+
+Figures are thousands of right packets for each second of CPU, from one run with no time withheld. A share is what was delivered, where that was under 99.8%.
+GStreamer's column is from the run made for 0.4.0, on another host of the same kind.
+
+| Plain RTP at both ends | Bytes | GStreamer | Baseline | Fabric | Over the better peer | The fabric's routers alone |
+|---|---|---|---|---|---|---|
+| 1 to 1,000, 1 ms packets | 108 | 249, 25% | 208, 23% | 564 | 2.3 | 126 |
+| | 1,164 | 258, 25% | 199, 21% | 418 | 1.6 | 128 |
+| 100 to 100, 1 ms | 108 | 30 | 122 | 181 | 1.5 | 2,780 |
+| | 1,164 | 30 | 126 | 114 | 0.9 | 1,130 |
+| 2,400 to 9,000, 4 ms | 396 | 128, 91% | 75, 6% | 200 | 1.6 | 2,080 |
+| | 1,164 | 121, 86% | 63, 5% | 111, 72% | 0.9 | 978 |
+
+In the last row the fabric used 14.5 of its 16 CPUs, and sent silence for the other 28%.
+Over loopback a sender also pays for delivering each packet, which sets [a floor](peers.md#the-floor-that-the-kernel-sets).
+A router's figure counts each copy that it sends, not the outputs that share it, so with one input it shows only the router's idle cost.
+
+The fabric adds 62 to 67 ms, which is a frame and a link offset. Its p99 is 64 to 72 ms, and 108 in the last row. The baseline adds 1.6 ms where it keeps up.
 
 ## What the runs showed that we did not trace
 

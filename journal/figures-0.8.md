@@ -1,6 +1,6 @@
 # What 0.8.0's fixes cost: earlier runs
 
-[The manual](../docs/performance.md#what-080s-fixes-cost) has the current figures. These are from earlier builds of 0.8.0.
+[The manual](#the-runs-of-the-release) has the current figures. These are from earlier builds of 0.8.0.
 
 ## Short drills
 
@@ -53,3 +53,27 @@ These are the runs on the first machine in full, of 0.7.0 and 2c89580e. [The cau
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | `squeezed --cpus 12`, 8 s, 3.6 million | 0.7.0 | 6 of 12 | 118; failed; 86 | 131 of 1,176 | 28 to 48 | 97.1; 75.1; 99.95 | 33,734; 120,720; 1,040 | 8.8 to 9.7 | 1,667 to 1,952 | 0.02 to 0.04 | 0 of 3 |
 | | 0.8.0 | 11 of 12 | failed | 772 of 1,176 | failed; 455; failed | 37.4; 52.7; 40.6 | 203,994; 133,843; 163,637 | 10.2 to 10.5 | 2,892 to 3,297 | 0.02 to 0.03 | 0 of 3 |
+
+## The runs of the release
+
+These are three runs each of `fabric-lab drill NAME --seed 1 --seconds S`, of release builds of 0.7.0 (a498824d) and 0.8.0 (2c89580e) in turn, on one virtual machine with 32 AMD EPYC cores.
+A range covers the three runs, a list gives them in order, and medians are in milliseconds. A median is "failed" if over half of the takes failed. Time withheld is the steal time of `/proc/stat`, over the whole drill.
+
+| Drill | Release | Big salvos failed | Their median | Singles failed | Their median | Clean frames, % | Late frames | Cores | `pss_mib` | Withheld, s | The judge passed |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `match-day`, 12 s, 5.4 million frames | 0.7.0 | 0 of 18 | 46 to 48 | 1 of 1,728 | 23 to 24 | 99.99998 to 100 | 1; 0; 0 | 11.5 to 12.4 | 1,539 to 1,561 | 0.35 to 1.34 | 2 of 3 |
+| | 0.8.0 | 0 of 18 | 42 to 47 | 1 of 1,728 | 23 to 24 | 99.997 to 100 | 173; 0; 42 | 11.8 to 12.1 | 1,602 to 1,677 | 0.25 to 0.41 | 1 of 3 |
+| `leader-killed`, 18 s, 8.1 million | 0.7.0 | 4 of 18 | 89 to 106 | 15 of 4,500 | 24 to 25 | 99.995 to 100 | 0; 348; 397 | 12.1 to 12.8 | 1,468 to 1,486 | 0.31 to 0.60 | 1 of 3 |
+| | 0.8.0 | 0 of 18 | 87 to 101 | 22 of 4,499 | 25 | 99.999 to 100 | 0; 0; 90 | 12.9 to 14.0 | 1,554 to 1,596 | 0.41 to 0.64 | 2 of 3 |
+
+**On 12 CPUs, neither release carries Larkspur reliably.** These are four runs each of `squeezed --cpus 12`, of 8 s, in turn on another such machine. The judge passed none.
+
+| Release | Clean frames, % | Runs with `muted` | Cores | `pss_mib` |
+|---|---|---|---|---|
+| 0.7.0 | 40.9; 99.7; 86.6; 40.4 | 2 | 9.4 to 10.5 | 1,720 to 2,360 |
+| 0.8.0 | 79.5; 47.1; 86.5; 87.2 | 1 | 9.9 to 10.5 | 2,102 to 2,983 |
+
+Six more runs of 0.8.0, on a third machine, had 27, 58, 94, 99.9, 99.7 and 9% clean. The earlier runs have lost from under 0.3% to nearly all, so the machine matters. Nodes' reports of lost frames [add to an overload](bugs/reports-of-lost-frames-feed-an-overload.md). A simulated quarter of Larkspur starts on 1.6 CPUs with either release, and not on 1.5.
+
+With all 32 CPUs, 0.8.0 takes about 6% more memory, and about 6% more CPU in `leader-killed`. One late frame can fail a `match-day` this short. The failed runs of `leader-killed` were for late frames (`lost_frames`).
+`many-nodes` overloads such a machine: in 0.7.0 and in an earlier build of 0.8.0, every run was stopped after 70 s with no report.

@@ -75,3 +75,37 @@ The lost pass is the price of keeping a spare's last stream off air. Three recor
 ## Not reached
 
 - The simulator has no third-party devices. Only tests with real processes, and the independent check, have them.
+
+## What the fixes cost users
+
+These were the costs of 0.6.0 against 0.5.0.
+
+- On `match-day`, about 6% more CPU, which is within the spread between runs, and a small salvo takes 1 to 4 ms longer.
+- A salvo can be later by the way between two replicas, or behind other salvos' backfill. Takes pause for two commits when a replica is removed.
+- A lock or cancel at a silent node waits a round trip more. A take whose media cannot arrive fails 2 s and a link offset later.
+- A replica may hold four times the history's limits, where it held twice.
+- A site with two source nodes and a link offset under 32 ms has about 800 more clock datagrams a second on each link.
+- About one start in 1,500 of a sender with random timestamps and no RTCP is muted, and must be restarted.
+- A take can wait behind an earlier request for its destination: one commit, or up to 1 s for a node that has just gone silent.
+- A salvo that would crowd out another's backfill cuts up to its link offset and four frames later. A take whose source is near on one plane alone waits for the other.
+- A cancelled take keeps its capacity until its node confirms. With routers down, a take must fit whichever come back first.
+- A site that loses its uplinks in both planes mutes its own two-clock audio for about 0.44 s. A reroute of both its uplinks mutes two frames. A router link with a round trip over 30 ms has about 200 more datagrams a second each way.
+- Draining a router takes 0.7 s longer, and a replica 0.4 s. `apply` waits for one more disk write.
+- A first leg that joins late with its own SSRC protects 0.5 s later. Nodes keep their audio delays in `DIR/delays`.
+- A replica that has just started, stalled or rejoined listens for 1.5 s before it judges a drain or an `apply`. A node that relies on DNS-SD registers 1.5 s later.
+- A site with two source nodes and a destination of several levels has about 200 more datagrams a second each way on its uplinks.
+- A take that brings two out-of-step spares together starts with about a link offset of marked silence. One that wakes a spare cuts about 0.5 s later. A take or activation that starts a spare's stream also waits for its audio delay. A restore cuts a destination that it routes to a spare about a link offset after the others.
+- For about a second, while a lock or cancel of an all-or-nothing salvo that left a spare is undecided, an activation may get 500, "ask again". A destination that a restore takes off a spare is marked until it cuts, if that spare gets another stream.
+- The registry keeps four IS-05 activations of each receiver, where it kept two or three. A backup lists the last two, where it listed one.
+- A node asks a replica about each registered sender that it has taken, up to 16 a second. A take of a `"*"` source waits about a link offset after its sender changes.
+- Sound that one spare picture holds is marked beside a second that it is out of step with, even if only a third stream shows that. On a node with many spares it can be marked [needlessly](../docs/nmos-node.md#limits).
+- On a locked input, a step forward that reaches its two legs at different times can misalign a frame or two. It could shift lip sync for good.
+- A step of the first leg's timestamps by under half a frame can cost one black frame.
+- A step that puts one foreign camera's clock right by under a frame does not change where shared sound is marked, until that stream starts again.
+- An input with two legs compares eight more packets of each picture that comes in a burst, and twice as many of one that is paced.
+- A brief cut both ways in every plane mutes two-clock audio for up to a link offset and two frames more. Cutting both of a source site's uplinks for 10 to 50 ms mutes up to 3 to 5 frames at 50 Hz, even on a link offset that lets the media be repaired.
+- Two-clock audio on a single plane that loses 0.5% to 5% of its messages, on busy hosts, has about 5% more frames muted.
+- About one in 40 brief one-way cuts of both of a site's uplinks mutes five frames of two-clock audio.
+- Without `up`, a link port that another program holds is reported 2 s later.
+- What a swap frees on a full link cannot be taken for about 0.3 s.
+- A hand-over takes one input buffer longer, and a start up to 1 s longer while other hosts are unreachable.

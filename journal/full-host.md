@@ -154,3 +154,12 @@ With the final code, a quarter of Larkspur in `stormy` had 99.949% and 99.963% c
 When the host cannot carry even one plane, every frame is late, and the curve falls. We built a last resort, in which swamped nodes give up an eighth of their sources at a time,
 and keep those that are shown twice or leave the plant. Half on 4 CPUs had 6.2% clean without it and 4.9% with it. We did not trace why. Most of the cost there is probably wake-ups, which
 fewer flows do not save. It was dropped, since blacking out programme needs a clear gain, and somebody would have to say which.
+
+## Forwarding in the kernel
+
+A router that lost 78% of its media on one full CPU showed no strain. That work is softirq time, of no process, and need make no turn late.
+
+Adding the softirq time of all the router's CPUs would hide one full CPU among idle ones, miss interrupts on other CPUs, and count ordinary sends twice.
+So the kernel's program records which CPU forwards for each port, and the fullest counts: its softirq time and the plant's use, but no more than it was busy.
+
+The first version still warned only after 8 s, since each wait of 0.3 s counted as a pause of 30 ms toward the gauge's first second. The same run now shows `overloaded` after 1.5 s.

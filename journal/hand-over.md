@@ -57,8 +57,25 @@ Plain RTP through two nodes kept every sample, picture and sequence number acros
 A 40 s run with fifteen hand-overs lost 1.9%, and one salvo of 20. The losses fall on all nine output nodes, and processes that have no part in a hand-over report stalls of up to 107 ms. So the whole
 host is held up, and it is not the switch that loses them. I guessed that taking and freeing a process's memory did it, but neither remedy in the table helped. The cause was [in the lab](bugs/hand-over-on-a-busy-host.md).
 
+## Big pictures
+
+Nodes with big pictures used to refuse, since other threads receive, copy and pace for them. The replay is the same, with these rules.
+
+| Part | Rule |
+|---|---|
+| a port's twin sockets | They have names and are passed on. Neither process opens more meanwhile, since the kernel's filter counts them by age. |
+| ring slots that are lent to a feed | The old process sets media aside while its offer stands. If it froze in a copy, it could otherwise write into a frame that the successor had published. The successor lends none until it is on air. |
+| pacing threads | The old ones halt for an offer. The successor steps its own by hand, 2 ms behind, since it can skip forward to the old process's next packet but not back. |
+
+**The first version swamped the node that it was to relieve.** It was clean on Zen 5. On a slower host one 2160p50 flow lost 57% of its frames, and four of 1080p50 lost 92%.
+The copy for the successor was made with the machine lock held, into small pages. It is now a job of the thread that brought the batch, into huge pages, the successor
+draws no picture that nothing reads, and a node that falls behind all the same calls the hand-over off.
+
+**An older fault showed.** Three of five real runs marked one to four frames, and a simulated hand-over took over 3 s. We suspected the threads, but tiny pictures did it too.
+A stream that is left and soon joined again is ignored until the join is answered. The successor sent its leaves at other hellos than the old process, so it waited for answers to questions that
+nobody had asked. It now keeps no such tails of its own, and takes the old process's. The test is `drills.hand-over-amid-rejoins`.
+
 ## Left open
 
-- Big pictures. Their datagrams go to other threads' sockets and straight into the ring's slots, and copying them would double gigabits of traffic. Such a node refuses.
 - What the clock has learnt of its links before the rehearsal is forgotten, as in any restart.
 - `MAINPID` was checked against a mock socket, and never under systemd. Two different releases were never tried.

@@ -41,6 +41,8 @@ Two checks settle a charge. A simulated run is repeated with a quiet time of 20 
 | The take was still waiting when the run ended, behind later takes or a stopped node. The judge allowed for that only if the plant had filled its own CPUs, which a plant whose host takes them away never does. | All five runs of 0.6.0 had no such charge with a longer quiet time: each take cut or failed. Of the three in the real run, the stored log had two as failed, and the third had a new frame and played. | says `still_waiting`, also after a stall of the host or a frame lost at that output. |
 | The take waited over 2 s for media that did not come, and a later take then cut first, as the record said. | Six of 3,000 runs, all with starved routers or nodes. | says `replaced_late`, on the same evidence. |
 
+`replaced_late` came again in one of 300 later simulations. That take was shown as `accepted` and late until a later one cut, and then as replaced. Its source was never output, so every answer was true.
+
 The last two still fail the drill. A take that is on record as cut, and was not output, is `lost_change` however overloaded the plant.
 
 The same stale lookups gave `rejected_fired`, where a rejected salvo had asked for the same source, and `false_history`, since the history is read last. In the real run the stored log

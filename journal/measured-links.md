@@ -29,8 +29,52 @@ A longer link just makes its router wait for a later slot, which each works out 
 A figure is the least sample of a 250 ms window, and moves only as far as three windows agree, in steps of 0.25 ms. A clock's step spoils two at most. The file is a floor for what
 is planned, but not for the least time on the wire: a generous `latency` would otherwise pass late hints as punctual.
 
-A round trip is split evenly, so a queue in one direction counts as half in each. Stamps in plant time would give each direction, and the leans with them, but a router's
-step would then read as a delay of any size. That was not built. [What a link gains on the way back](bugs/queue-on-the-way-back-refuses-takes.md) is told apart without them.
+A round trip was at first split evenly, so a queue in one direction counted as half, and [takes played black](bugs/queue-on-the-way-back-refuses-takes.md). Each direction is now timed in plant time. We had feared that
+a router's step would then read as a delay of any size. But a step leaves the round trip alone, so while either clock is in doubt, a direction may change only by some part of what the round trip has.
+
+## Jitter, loss and rate
+
+Nothing is sent to measure them. Gaps in the Syncs' numbers give loss and the length of its bursts, but at 25 Syncs a second, four losses at 0.1% take minutes. So hellos also count the media's datagrams.
+A rate shows only once a link is full. Loss alone must not pass for that, or a lossy link would refuse takes, so it takes a queue in that one direction too.
+
+On real processes, behind a mock network of 30 ms and 2% loss in bursts of 20 ms, the two directions measured 30.25 ms, 2.1% and 3.0%, and bursts of 10 and 29 ms.
+That run also showed a full link with no rate: its queue had been there from the start, and so was taken for its length. Hellos leave right behind a slot's media, where a full link drops most, so the rate no longer needs them.
+
+Measured jitter was then put into every plan, as stated jitter is (`experiments/planned-jitter`). Each row is one simulated run of 40 s, of `virtual-machines-small` or its plant.
+
+| Without, and with | Median salvo, ms | Median single take, ms | Salvos failed, of about 80 | Frames marked | Cores |
+|---|---|---|---|---|---|
+| link offset 100 ms | 59, 69 | 36, 48 | 2, 1 | 0, 0 | 1.2, 1.1 |
+| link offset 40 ms | 50, 80 | 34, 56 | 1, 1 | 817, 395 | 1.3, 2.2 |
+| 15 ms of jitter between sites | 87, 116 | 48, 73 | 1, 2 | 0, 0 | 0.8, 0.6 |
+
+It lost. Every hop's worst seldom meets one packet, and the margins measure the same lateness again. So jitter is reported, and not added.
+
+## Far sites
+
+A clock leaned by the whole delay of every link that stated no asymmetry. In a site 43 ms from the root, a route within one node needed 88 ms, and a venue at 140 ms could not play at 240.
+
+| Option | Outcome |
+|---|---|
+| lean for outputs only | Not built. The node would capture early by as much, which makes frames late elsewhere. |
+| trust the first round trip for the bound too | Not built. A queue at the first start would play misaligned sound as proven. |
+| **steer as if a link's own length were even, and keep the bound** | A far site needs only its delay. An uneven link that states nothing puts its outputs out by half the difference, as with any PTP clock. |
+
+The same term lets the root move back to the middle across such links. Where only a far room had kept the time, 823 frames had been muted with no excuse, and now 6 are.
+
+## Noisy clocks
+
+With 15 ms of jitter between sites, 12,346 of 840,000 frames ended over a sample apart, unmarked. Sources followed the middle of their intervals at up to 4%. It began only after 15 s, once the flywheel had given way,
+so short drills had missed it. Turning at 500 ppm for gaps of up to 4 ms left none, but at 40 ms of jitter it left 8,888 of 96,335. The limit now follows the interval's width, which left none there either.
+A real step is still made up fast.
+
+A step that jitter hides shortens one block's round trip. That block became the link's floor, and blunted it for the 3.5 s that it was kept. A block that lies well under the floor is now left out once.
+`tolerance-steps` muted for too long on 4 of 12 seeds before, and on 3 of 40 after. Those three were not traced.
+
+## Short outages
+
+A link that came back stayed down until both ends had the same map. With six long links returning one by one, that took seconds. In `drills.outages-in-turn`, 1,376 of 3,600 frames were lost, and now none is.
+It needs both parts of the fix: a link comes up once its far end confirms a briefing, and a long link with no way round is borne with for up to 640 ms.
 
 ## What the search found
 
@@ -58,11 +102,8 @@ In the last, 41 frames were also lost 0.3 to 0.4 s after the links grew, before 
 
 ## What is left
 
-A lean is measured from the root, so it also costs routes that never cross the long link. In a site 43 ms from the root, a route within one node needs 88 ms. Not to lean would play it,
-but could output late by as much, unmarked, which is what leaning was built to stop. Telling a queue from a link's own length needs a second error term in the clock protocol. Until then
-`why` names the clock, and stating `latency` and `max_asymmetry` gives the time back.
-
-Jitter, loss and usable rate are not measured. The clocks' own timeouts, and the pauses while a change moves flows, still follow the file.
+Bounds count from the root, so two sources side by side cannot be proved in step while it is across a link of unstated delay. That needs a bound from a router that they share.
+Slots' phases, the clocks' own timeouts, and the pauses while a change moves flows, still follow the file.
 
 ## Overbooked links
 

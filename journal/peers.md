@@ -3,8 +3,8 @@
 ## Problem
 
 The goals are twice the best peer's packets a core with plain RTP at both ends, and 20 times from router to router.
-**The first is met only from one input to 1,000 outputs, and the second only for small packets from 2,400 to 9,000 on the faster of two
-machines.** The current figures are in [the manual](../docs/performance.md#beside-other-relays). The next three sections are the first version's.
+**The first is met only for small packets from one input to 1,000 outputs, and the second only for small packets from 100 inputs
+or more.** The latest figures are [those of 0.7](figures-0.7.md#beside-other-relays). The next three sections are the first version's.
 
 ## Method
 

@@ -36,6 +36,28 @@ We first judged a silence as it happened, by whether the feed had more than the 
 
 Staying joined for a round trip was the other way to mend the tail. It only moves the moment at which a second join is unlucky, and loads the link.
 
+## Rare bursts
+
+With a burst every 6 s, a plane reads `both` between bursts, though alone it loses frames. But `both` is also promised within 5 s of a fault's end,
+and until the next burst [the two plants are the same](unmeasurable.md).
+
+| Option | Outcome |
+|---|---|
+| go by the link's measured loss | Not built. That takes a minute or two for a burst every 10 s. |
+| from the fourth spell of loss, doubt the path for five mean gaps | Built, and removed. It read `both` in 0 of 500 readings under regular bursts, but in 192 of 3,000 under random ones, and always before the fourth. It kept `both` back for up to 5 minutes after a repair. |
+| `both` speaks of the last second, and status counts the spells of the last 5 minutes | Chosen. Neither is a forecast. |
+
+We took the first half of that to be true already. It was not, in two ways.
+
+- A gap was charged once it was past use to every destination of the flow. Beside a recorder with a link offset of 1 s, the second of proof was over by then.
+  It now counts once this destination needed it, or 100 ms of media have passed it.
+- A burst toward the source takes only clock messages. The plane's confirmation still came in time, but over a failed link. Alone, it muted 7 to 19 frames for a burst of 100 ms.
+
+On real processes, with that recorder, we put five bursts of 40 ms on one plane, 6 s apart, and read status every 0.2 s. Before, the first never showed, and the next three showed a second late.
+Now each showed within 0.4 s, and `both` was back 1.2 s after the first and 4.2 s after the others.
+
+We also tried ending `both` for every frame whose confirmation was late on one plane. In 13 of 10,000 seeds it was then not back within 5 s, so lateness still counts only if it lasts or recurs.
+
 ## A hurried frame's last packet
 
 Only a later packet or the slot's timetable showed a loss, and a hurried frame is due before either. Playout now tells the feed when a frame is incomplete with half of its

@@ -1,6 +1,6 @@
 # The work that was set aside after 0.7.0
 
-Commit a124d363 holds work that was built on 0.7.0 and never released. Its own commits were lost, so it is one commit. The next puts the tree back.
+Commit a124d363 holds work that was built on 0.7.0 and never released. Its own commits were lost, so it is one commit. The next puts the tree back. It was [merged after 0.8.0](merging-the-set-aside-work.md).
 
 ## What it held
 

@@ -53,6 +53,31 @@ the buffer, and under a low limit the live socket wakes it. One 1080p25 flow on 
 
 So it plays, but on repairs and the second plane, at eleven times the wake-ups. `up`, the log and an alert still name the limit.
 
+## A pause that outlasts the buffer
+
+**Problem.** 4 MiB is 16 ms of 2 Gbit/s, or nearly twice that with the kernel's allowance for overheads. A 30 ms pause of a Small National output node overflowed it.
+Repair mended most of the gap, but the loss counted against both planes.
+
+| Design | Why not, or why |
+|---|---|
+| Raise `rmem_max`, or force a larger buffer | It needs root, and helps no container. |
+| A thread that only reads | A host's pause stops that too. |
+| A socket for each stream | One 1080p50 stream is 2 Gbit/s by itself, and small flows share their batches. |
+| Deal arrivals at random, and read a batch ahead from each socket | Those batches would be lost to a successor, and would lie out of order in memory. |
+| **Deal them at random, and peek at each socket's next stamp** | Chosen, and the only one built. The sender does nothing. It costs a peek for each batch, and a `poll` for every few. |
+
+The oldest head is safe to take once every empty socket has been looked at since that head was seen, so no clock is read. A port gets its twins when 50 ms of
+its traffic would fill one socket, and keeps them. The peek also tells the next datagram's size and sender, so those that GRO left apart are laid end to end as one batch.
+
+| `stall-overflows-a-socket` on real processes, two runs | Batches dropped | `protection` |
+|---|---|---|
+| one socket | 296, 279 | not `both` |
+| eight | 0, 0 | `both` |
+
+**This does not mend networks where GRO cannot merge.** The small simulated drill for that passed with deeper sockets alone, and we took it for mended. But Small National with split
+batches was still only 56% clean in simulation, which does not model the joining. On real processes, two routers with 1 Gbit/s each of lone datagrams took 0.82 cores in all, against 0.72 with one socket
+(one run each). So the peek for each datagram costs a little more than joining saves. Reading ahead with `recvmmsg` is the next thing to try.
+
 ## A path MTU that is too small
 
 The first `EMSGSIZE` used to turn on fragmenting for the whole socket, for good and in silence. Now only that host's twin fragments, each such datagram is counted, and the

@@ -14,3 +14,21 @@ The flag is the node's, and not a path's, since a path on which nothing plays sh
 Four tries was the first number tried. It misses about one salvo in 1,000 at 1% loss, which is what the margins aim at.
 
 Arming would still help where trouble comes [with no warning](bugs/salvos-miss-their-frames.md).
+
+## Beside arming
+
+Since 0.9.0, salvos are armed and first packets are repeated. With the time to mend as well, a take at 1% loss took 310 ms, against 112. So only a salvo that cannot be armed is given it,
+and by the measured loss of its own links, so the node's flag is gone.
+
+A lossy link that live media fills is worse than in 0.8.0. These are `salvos-on-a-lossy-plane` with less capacity, simulated, as split salvos and marked frames:
+
+| | 150 Mbit/s, 3 seeds | 156 Mbit/s, 10 seeds | 175 Mbit/s, 3 seeds |
+|---|---|---|---|
+| 0.8.0 | 0; 70 | 1; 142 | 0; 0 |
+| arming alone | 15; 417 | 0; 4 | 0; 0 |
+| with time to mend wherever backfill queues | 6; 596 | | 0; 0 |
+| with repairs sent ahead of backfill | 19; 266 | | |
+| with both | 0; 240 | 1; 261 | 0; 0 |
+| **as built** | 14; 441 | 1; 4, on 6 seeds | |
+
+Both together end the splits on the fullest link, but lose frames on the next, so neither was kept. The cause of the lost frames was not found. It is not the repeats: without them there were 532.

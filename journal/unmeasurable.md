@@ -6,6 +6,7 @@ One is sound and is promised to play, and the other is not. Any rule treats them
 
 | Assumption | The sound plant | Its twin | What muting both would cost |
 |---|---|---|---|
+| A plane that has stopped losing is mended. | A fault causes some bursts, and is mended. | The same bursts, and one more after 6 s of calm. | `both` could never return, though it is promised within 5 s. [What is shown instead](proving-planes.md#rare-bursts). The manual lists this one as a known issue. |
 | A link is as symmetric as declared. | Any link. | The way out is longer by x, the way back shorter by x, and the far oscillator is set by x to match. An exchange gives only delay plus offset and delay less offset, so no stamp differs. | Every two-clock route over more than about 3 km of fibre. A real link that states no `max_asymmetry` does get that. |
 | A change that looks alike both ways is so. | A reroute adds x each way. | One way grows by 2x as the far clock steps by x. | Two-clock sound after every reroute, until the link is measured afresh. |
 | A step that comes back lasts 8 ms. | A calm plant. | An oscillator steps and comes back between two messages, so it is never read while it is out. | All two-clock sound: any rate of messages has gaps. |

@@ -9,6 +9,8 @@ their processes stopped for 0.1 to 0.3 s at random, or their syncs held up. Whic
 | `nmos_node.Streams` | 1 of about 40, and 7 of 34 with syncs held for up to 0.1 s | A sender that is activated at once [starts late after a stall](bugs/a-sender-starts-later-than-it-says.md). | The exact frame is asked of a scheduled activation, and of one in ten immediate ones. |
 | `nmos_node.NextDevice` | once, with stalls | Its device did not beat while the test waited, and the lease lapsed. A lost frame keeps a destination from `live` for 10 s. | It beats from a thread. |
 | `nmos_registry.EndToEnd.Waiting` | 1 of 105 of the two cases of a lasting refusal, with stalls | A stall of under 0.1 s can change the leader, and the new one counts its 0.5 s afresh. | A round is made again if the term changed, and only once for a mere pause in the calls. |
+| `nmos_node.LateSender` | 1 of 11, with stalls | It held each sync for 0.95 s, and at 1 s the log calls a disk stuck and stops serving. At 0.4 s it still failed 1 of 13, presumably since a stall moves the lead, and an election waits for those disks too. | One replica, with syncs of 0.4 s, which make the same activations late. It requires that one was. It passed 40 of 40. |
+| `nmos_node.FreshPreview` | 1 of 25, with stalls | Its take was rejected while a stalled node had no links, and it never read the verdict. Looking for the cause also found [a real fault](bugs/restore-preview-misses-a-new-take.md). | It sends that take again. |
 | `console.Typing` | once | It read live text twice. | One read. |
 | `console.Log` | once, and always with a forced miss | The take was rescheduled, and the test kept to the first reply. | It looks the frame up after the cut. |
 | `console.Overrides` | 3 times, at loads over 100 | Presumably a second passed between two keys of a word. | The keys state their times. |

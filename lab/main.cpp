@@ -171,6 +171,8 @@ void add_witness_command(CLI::App& app) {
   command->add_flag("--operate", options->operate, "Also send the drill's traffic; on one host only");
   command->add_flag("--look-up-last", options->look_up_last,
                     "Look salvos up only once the traffic has ended");
+  command->add_flag("--late", options->late, "Join a run that has begun, as after a power cut")
+      ->excludes("--operate");
   command->add_option("--record", arguments->report, "Where to write the record")->required();
   command->callback([arguments, options] {
     const Drill drill = chosen_drill(*arguments);

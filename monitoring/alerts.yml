@@ -168,6 +168,8 @@ groups:
         expr: >-
           increase(fabric_edge_packets_wrong_type[30s]) > 0
           or increase(fabric_edge_packets_malformed[30s]) > 0
+          or increase(fabric_edge_frames_malformed[30s]) > 0
+          or increase(fabric_edge_frames_oversized[30s]) > 0
         for: 45s
         labels: {severity: warning}
         annotations:

@@ -2,17 +2,24 @@
 
 Nearly all of its time goes on the libraries' headers, so the sources of one target are joined and checked
 once. They are copied together and not included, because some checks look only at the main file.
+
+A pass is remembered, for every checkout, under a digest of all that it depends on.
 """
+import hashlib
 import json
 import os
 import re
+import shlex
 import subprocess
 import sys
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from pathlib import Path
 
-BUILD = Path(__file__).resolve().parents[1] / "build-tidy"
+ROOT = Path(__file__).resolve().parents[1]
+BUILD = ROOT / "build-tidy"
+PASSES = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fabric-tidy"
 LENIENCE = "-Wno-unknown-warning-option -Wno-error -fno-caret-diagnostics"  # the options are GCC's
 
 Unit = tuple[str, list[Path]]  # a compiler's command up to its output, and the sources that share it
@@ -36,6 +43,29 @@ def units_in(folders: set[Path]) -> list[Unit]:
     return [(command, files) for (command, _, _), files in sources.items()]
 
 
+@cache
+def digest_of(file: Path) -> str:
+    return hashlib.sha256(file.read_bytes()).hexdigest()
+
+
+@cache
+def checker() -> str:
+    version = subprocess.run(["clang-tidy", "--version"], capture_output=True, text=True, check=True).stdout
+    return version + digest_of(ROOT / ".clang-tidy") + digest_of(Path(__file__))
+
+
+def record_of(command: str, joined: Path) -> Path | None:
+    """Where a pass of this source is noted. None if a header is missing, which clang-tidy will say."""
+    as_clang = f"clang++ {command.split(' ', 1)[1]} {LENIENCE} -M '{joined}'"
+    rule = subprocess.run(as_clang, shell=True, cwd=BUILD, capture_output=True, text=True)
+    if rule.returncode != 0:
+        return None
+    headers = shlex.split(rule.stdout.replace("\\\n", ""))[2:]  # after the target and the source
+    facts = [checker(), command, digest_of(joined)]
+    facts += [f"{name} {digest_of(BUILD / name)}" for name in headers]
+    return PASSES / hashlib.sha256("\n".join(facts).replace(str(ROOT), "").encode()).hexdigest()
+
+
 def passes(unit: Unit, folder: Path) -> bool:
     command, sources = unit
     lines = [
@@ -46,6 +76,9 @@ def passes(unit: Unit, folder: Path) -> bool:
     joined = folder / "joined.cpp"
     folder.mkdir(parents=True, exist_ok=True)
     joined.write_text("\n".join(line for _, line in lines))
+    record = record_of(command, joined)
+    if record and record.exists():
+        return True
     entry = {"directory": str(BUILD), "file": str(joined), "command": f"{command} {LENIENCE} -c '{joined}'"}
     (folder / "compile_commands.json").write_text(json.dumps([entry]))
     run = subprocess.run(
@@ -53,6 +86,9 @@ def passes(unit: Unit, folder: Path) -> bool:
     )
     place = re.escape(str(joined)) + r":(\d+)"
     print(re.sub(place, lambda found: lines[int(found[1]) - 1][0], run.stdout.decode()), end="", flush=True)
+    if record and run.returncode == 0:
+        PASSES.mkdir(parents=True, exist_ok=True)
+        record.touch()
     return run.returncode == 0
 
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "clock/clock.h"
+#include "host/faults/dice.h"
 #include "plant/load.h"
 #include "plant/seeded.h"
 #include "registry/core/registry.h"
@@ -48,7 +49,7 @@ class ControlOnlyIo : public Io {
 };
 
 // The product's registry, with every link up.
-struct BareReplica final : Machine {
+struct BareReplica : Machine {
   BareReplica(const Plant& plant, ProcessId self, Io& io, log::Storage& storage, LocalTime now,
               as_run::Options as_run = {})
       : clock(io, now),

@@ -94,8 +94,8 @@ std::string counters_of(const Setting& setting, ProcessId replica) {
   std::istringstream lines(client.send({"GET", "/metrics"}).response.value_or(web::Response{}).body);
   std::string text;
   for (std::string line; std::getline(lines, line);) {
-    for (const std::string name :
-         {"entries_late", "takes_renamed", "requests_shed", "log_elections", "log_snapshots_built"}) {
+    for (const std::string name : {"entries_late", "takes_renamed", "requests_shed", "log_elections",
+                                   "log_snapshots_built", "longest_turn_ms", "longest_write_ms"}) {
       if (line.starts_with("fabric_" + name))
         text += fmt::format(" {}{}", name, line.substr(line.rfind(' ')));
     }
@@ -127,6 +127,8 @@ Results run(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos, 
   while (!crowd.playing());
   std::this_thread::sleep_for(1s);  // for every node's first full report
 
+  for (const ProcessId replica : setting.plant.replicas)
+    counters_of(setting, replica);  // forgets the longest
   std::vector<Seconds> before;
   Results results{.answers = operate(setting, salvos, [&] {
                     fmt::print(stderr, "traffic starts; the replicas are {}\n", fmt::join(pids, ","));

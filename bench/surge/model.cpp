@@ -53,7 +53,14 @@ struct ModelReplica final : ControlOnlyIo {
   ModelReplica(const Plant& plant, ProcessId self)
       : ControlOnlyIo(self,
                       [this](ProcessId to, std::string bytes) { outbox.emplace_back(to, std::move(bytes)); }),
-        machine(plant, self, *this, storage, kDawn) {}
+        machine(plant, self, *this, storage, kDawn,
+                {.writer = std::bind_front(&ModelReplica::for_free, this)}) {}
+
+  void for_free(const std::function<void()>& work) {
+    const Nanos began = thread_time();
+    forked_work(work);
+    turn_began += thread_time() - began;
+  }
 
   void offload(std::function<void()> work, Task done) override { jobs.emplace_back(kSync, work, done); }
   void aside(std::function<void()> work, Task done) override { jobs.emplace_back(kAside, work, done); }
@@ -73,6 +80,7 @@ struct ModelReplica final : ControlOnlyIo {
   LocalTime time_at(Nanos reading) const { return free_at + (reading - turn_began); }  // during a turn
   LocalTime next_turn() const { return std::max(free_at, std::min({wake_at, tasks.next(), inbox.next()})); }
 
+  Nanos turn_began{0};  // by the thread's clock, less any waits and plus any work of other threads
   log::MemoryStorage storage;
   std::vector<Letter> outbox;
   std::vector<std::tuple<Nanos, std::function<void()>, Task>> jobs;
@@ -81,7 +89,6 @@ struct ModelReplica final : ControlOnlyIo {
   Agenda<Letter> inbox;
   LocalTime wake_at = kDawn;
   LocalTime free_at = kDawn;
-  Nanos turn_began{0};  // by the thread's clock, less any waits and plus any forked work
   Nanos busy{0};
   Nanos forked{0};
   bool led = false;

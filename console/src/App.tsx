@@ -1,6 +1,7 @@
 import { useMemo, useState } from "react";
-import { networkAlarms, outputAlarms } from "./model/alarms";
+import { networkAlarms, outputAlarms, overbookingAlarms } from "./model/alarms";
 import { changed } from "./model/changes";
+import { gatewayAlarms } from "./model/gateways";
 import { Boundary } from "./parts/Boundary";
 import { Dialog } from "./parts/Dialog";
 import { Banners, Counts, HouseClock, Registry, StandingNotice } from "./parts/Header";
@@ -64,7 +65,9 @@ export function App(): React.JSX.Element {
   const shown = NAMES.find((name) => location.hash === `#${name}`) ?? "panel";
   const View = VIEWS[shown];
   const ofOutputs = useMemo(() => outputAlarms(plant, rows, thirdParties), [plant, rows, thirdParties]);
-  const alarms = [...ofOutputs, ...networkAlarms(plant, network)].sort((a, b) =>
+  const ofLinks = overbookingAlarms(useSession().feed.snapshot?.reply.overbooked);
+  const ofGateways = gatewayAlarms(useSession().records.gateways.current);
+  const alarms = [...ofOutputs, ...ofLinks, ...ofGateways, ...networkAlarms(plant, network)].sort((a, b) =>
     a.severity.localeCompare(b.severity),
   );
   const show = (name: string) => () => {

@@ -1,4 +1,4 @@
-# A lock that stops very many salvos stalls the leader (shortened, and still open)
+# A lock that stops very many salvos stalls the leader
 
 Found by a model that tested the core and had written none of it.
 
@@ -10,7 +10,7 @@ Found by a model that tested the core and had written none of it.
 - Each entry that confirmed withdrawals looked up all 48,000 of the lock's salvos by their ids, twice.
 - It built a map of maps, worked out its answer twice, and waited for each record to come from memory in turn.
 
-**Fix.** Settings are indexed once an entry, salvos are looked up by key, and records are fetched 64 at a time. Entries apply to the same state as before.
+**First fix.** Settings are indexed once an entry, salvos are looked up by key, and records are fetched 64 at a time. Entries apply to the same state as before.
 
 | 48,000 salvos, no settings; three runs each on real processes, on a busy host | Before | After |
 |---|---|---|
@@ -18,11 +18,23 @@ Found by a model that tested the core and had written none of it.
 | the longest wait of another request | 0.40 to 0.51 s | 0.15 to 0.33 s |
 | changes of leader | 2 | 1 |
 
-**What is left.** The entry still takes about 2 us a salvo on a quiet host, which is longer than the log's timeouts. The cure is to stop the salvos over several entries.
-That was worked out and not built. Between those entries a locked destination would hold takes that must never cut, and an unlock, a second lock, a saved salvo,
-a new leader, a snapshot and a recovery would each have to know of them. A mistake there puts media through a lock, which is worse than this wait.
-Refusing so large a lock would be worse too. Splitting the lock by destinations was considered as well. It needs no new state, but a change of leader could leave
-half of one request applied, and one destination's all-or-nothing salvos still reach every other in one entry.
+**Second fix.** The entry still outlasted the log's timeouts, so the work is now spread over several.
 
-**Tests.** `registry.Scheduled.ALockDoesNotReadEverySettingForEachSalvoThatItStops` fails without the index.
-`registry.LongSchedule.KnownIssueALockWithdrawsNoMoreInOneEntryThanOneConfirms` counts the takes that one entry withdraws, and is expected to fail.
+| Option | Verdict |
+|---|---|
+| refuse so large a lock | It is valid work. |
+| split the lock by destinations | A change of leader could leave half of one request applied, and one destination's all-or-nothing salvos still reach every other. |
+| stop far salvos first, and lock last | A lock that is then lost or refused has cancelled cues. |
+| **lock at once, with every salvo of the next minute, and record in the state that the rest are owed** | Chosen. Any leader proposes the steps. An unlock, a second lock, or any entry 30 s later first finishes them all. |
+
+The lock is not answered, and a look-up says `unknown`, until the last step. If every replica stops in between and stays down for a minute, a cue cuts, and is put back afterwards, as at a node that is cut off.
+
+Steps of 2,048 routes left one election in three runs: the entries that confirmed 4,096 withdrawals each touched 4,096 records. Both are now bounded by salvos too.
+
+| 48,000 salvos, on four CPUs of a busy host | One entry (one run) | Steps (three runs) |
+|---|---|---|
+| the lock is answered after | 0.59 s | 0.85 to 1.01 s |
+| the longest wait of another request | 138 ms | 33, 57 and 83 ms |
+| changes of leader | 1 | 0 |
+
+**Tests.** `registry.Scheduled.ALockDoesNotReadEverySettingForEachSalvoThatItStops` fails without the index. `registry.LongSchedule` has the steps, a new leader, an unlock and a lost quorum.

@@ -17,4 +17,4 @@ In the second, the slipped red link and the cut blue one also divide the clocks 
 
 **Is it new?** Seeds 347, 440 and 908 pass on b2d49fba, whose noise differs. That does not show whether it has the bug.
 
-**Tests.** `drills.KnownIssue.seed-77200000043` has seed 347, and `drills.KnownIssue.noise-beside-a-cut` seed 908. The seed as it was found passes by chance since links are crossed at every beat, and is `drills.seed-77200000043`.
+**Tests.** `drills.far-noise-after-a-fault` showed it with seed 347, and `drills.noise-beside-a-cut` with seed 908. Their noise has since moved, and 200 and 1,000 seeds of them do not show it. No cause was removed. The seed as it was found passes by chance since links are crossed at every beat, and is `drills.seed-77200000043`.

@@ -9,7 +9,7 @@ cancelled that take, and the rest cut.
 
 **Fix.** It has missed only if it has been given a new frame.
 
-**Tests.** `registry.Lead.ALockJustAfterATakeKeepsItAtASlowNode`.
+**Tests.** `SlowNodeLock`.
 
 **What a second model found.** It tested this fix, and had written none of it. The change also kept a cancel from stopping such a take. It now holds
 for locks alone (`registry.Lead.ACancelJustAfter*`).

@@ -12,4 +12,4 @@ Telling a link's own length from an error [needs a second term](../measured-link
 
 Seeds 47100089 and 910000001456 once failed too, in ways that were not recorded. Both now pass, and that may be by chance.
 
-**Tests.** `drills.KnownIssue.seed-7100234`, `seed-905000005740`, `seed-2400001063` and `seed-905000003689`.
+**Tests.** `drills.KnownIssue.seed-7100234` and `seed-905000005740`. `drills.seed-2400001063` and `seed-905000003689` now pass, and were not traced.

@@ -8,15 +8,17 @@ rejected a take that was scheduled an hour ahead, even a forced one.
 
 **Cause.** Half of a round trip was given to each direction. And admission treated a measurement, which holds only for now, like the plant file.
 
-**Fix.** An exchange also gives the difference of its two crossings. That includes the oscillators' offset, but when a link's figure moves, how far the difference moves with it shows
-which direction changed. A drift or a step moves no figure, so it counts for nothing. Each end floods what its way in is **spared**.
-A route that is too late only as measured is now treated like one with no path: it is rejected unless it is forced, and then has a warning.
+**First fix.** When a link's figure moved, the change in the difference of its two crossings said which direction to spare. The direction that had gained was still planned with half, so a take
+there was accepted and played black. To count it whole would have been right only at first: a clock with no other path gives way to the queue within minutes and leans, and the queue would then count one and a half times.
 
 **The direction that gained** was at first still planned with half, so a take there could be accepted and play black. Counting it whole is right at first. But by the flywheel's rules, a clock that has no
 other path moves to the middle of its bound within minutes, and leans by the other half. Valid takes would then be refused for good.
 So each exchange is also timed by the two ends' plant times, and a gain counts only as far as both measures show it. It is flooded as a negative `spared`.
+**Fix.** Each direction is timed by the clocks at its two ends. Whatever a clock makes of the queue then adds to one hop what it takes from the next, and the path's sum is what media really loses.
+A route that is too late only as measured is treated like one with no path: it is rejected unless it is forced, and then has a warning.
 
 **Tests.** `RealLinks.AQueueOnTheWayBackRefusesNoTakeAndCostsNoProtection` and `RealLinks.AForcedTakeIsWarnedOfAQueueAndPlaysOnceItHasPassed`.
 For the gain, `RealLinks.AQueueOnTheMediasWayCountsInFull` and `AQueueThatLastsIsNotCountedTwice`.
 
 **Still open.** A model that tested this on real processes found that the delay still counts as half on a source node's own links, or after the receiving router restarts. No fix was tried: `RealLinks.KnownIssueSoDoesOneOnTheSourcesOwnLink`.
+**Tests.** `RealLinks.AQueueOn*`, `RealLinks.AForcedTakeIsWarnedOfAQueueAndPlaysOnceItHasPassed` and `LinkMeter`.

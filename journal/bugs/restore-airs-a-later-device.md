@@ -7,10 +7,21 @@ had forgotten that this one was the second device's.
 
 **Fix.** An input remembers the stream that each sender was admitted for. Only the registry can admit it for another.
 
-That left a node that had restarted or handed over, so the node also keeps these in `senders/NODE`. A setting would not do, since the restore takes it back. Refusing every unregistered
-sender after a restore would mute the right device for as long as it stays unregistered.
+That left a node that had restarted or handed over, so the node also keeps these in `senders/NODE`. A setting would not do, since the restore takes it back.
 
-**Limits.** The file is written just after a sender is admitted, so that media never waits for the disk. A node that loses its disk, or is killed within that write, does not know.
-Nor can it tell a later device that has since changed its SSRC or source port: that one is the first to be heard.
+**That was a list of who must not play, and so was never complete.** A node could lose the file, and the later device could change its SSRC or source port. Now a restore or forced
+recovery marks every stored input as `doubted`. There, being first counts for nothing: a sender plays if the node has it on record for that very stream, or once the registry shows it.
+A lost file now costs a wait, and airs nothing wrong.
 
-**Tests.** `nmos_node.RestoredDevice`, `RestoredAndRestarted` and `RestoredAndHandedOver`.
+**The cost.** The right device is muted until it registers again, if it too has changed its SSRC or port. It then sends what the later one would, so no rule could play one and not the other.
+An IS-04 device registers again at its next heartbeat.
+
+**What stream tags do not replace.** The node stamps a tag on whatever its input admits, so a tag cannot tell who sent a packet. These three stay, by reading the code:
+
+| Rule | Without it |
+|---|---|
+| An input closes a leg that another registered sender has taken | A device that reuses one socket and SSRC for its next sender is no stranger, and plays under the old tag. |
+| A freed `"*"` source takes no device while it is routed | A level that its last device lacked has no tag, and a third party's receiver checks none. Both would get the next device. |
+| A restored input says when it begins | A destination that stays on the spare is [marked for up to 2.3 s](../stream-tags.md#wrong-guesses). |
+
+**Tests.** `nmos_node.RestoredDevice`, `RestoredAndRestarted`, `RestoredAndForgotten` and `RestoredAndHandedOver`.

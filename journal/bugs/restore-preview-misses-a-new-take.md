@@ -6,6 +6,6 @@ Seen by a model that tested the clients and had written none of them.
 
 **Cause.** The backup was compared only with what nodes had last reported.
 
-**Fix.** While a destination is `pending`, the backup is compared with its route in the log too, and that is `now` if they differ. A forced recovery's preview is as it was.
+**Fix.** The backup is compared with the route in the log too, and that is `now` if they differ. At first that was done only while the status read `pending`, which left out a take whose node had been silent for 2 to 4 s: the destination was `stale`, but its node still counted as alive. A forced recovery's preview is as it was.
 
 **Test.** `nmos_node.FreshPreview`.

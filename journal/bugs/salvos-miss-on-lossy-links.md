@@ -17,4 +17,4 @@ Found by a model that tested uneven networks, and had written none of it.
 **Cost.** That time, at nodes that lose packets. Stalls may count as loss too: with some node stalling every second, the median big salvo took 84 ms against 62, on one seed, and about as many failed.
 A node whose flows have shown no loss yet is given none, so its first take over a lossy link can still miss.
 
-**Tests.** `drills.salvos-on-a-lossy-plane` and `node.RecurringLoss`.
+**Tests.** `drills.salvos-on-a-lossy-plane` and `drills.cue-on-a-lossy-plane`. The fix has [changed since](../time-to-mend.md#beside-arming).

@@ -9,4 +9,6 @@ What it plays goes on. A cue that is cancelled meanwhile airs, and the cancel sa
 
 **No fix was tried.** Refusing the second change would also refuse the earlier file, which is how an operator frees a node that lacks room for a ring.
 
+A link offset that is `auto` would make the second change by itself, so it waits until no running process is behind (`Offsets.AutoWaitsForANodeThatIsBehind`).
+
 **Test.** `editions.NodeBehind.KnownIssueItGoesOnCuttingAfterASecondChange`.

@@ -8,10 +8,21 @@ Found by the seeded search (seed 541001735), once `protection` was judged frame 
 
 **Fix.** A message that has caught up with the one before it was in the same queue, which no step can cause, so it is not counted again. It still confirms nothing.
 
-**Open.** Two of six such runs still mute 16 frames of each output once. We take that for an equally late pair of over 17 us, which is just what a short blip gives: [waiting for a third](two-clock-audio-muted-by-noise.md#late-messages-taken-for-steps)
-cleared twelve runs of twelve, but let such blips play misaligned.
-With one plane we see no safe fix at this rate of messages. Only the outward messages from that time can tell the two apart, and word of them comes a round trip later, after the frames are due. Crossing the link more often would
-put three messages in a blip, but takes more wake-ups in every router.
+**Open.** 8 of 36 such runs still mute. With the late messages printed, seven of them had two on the long link that were equally late, by over 17 us.
+At one message a beat, that is just what a blip of 8 ms gives. Only the outward messages from that time can tell the two apart, and word of them comes after the frames are due.
+
+| Option | Result |
+|---|---|
+| [Wait for a third](two-clock-audio-muted-by-noise.md#late-messages-taken-for-steps) | It cleared twelve runs of twelve, but let such blips play misaligned. |
+| Always cross long links twice as often | Not built. It doubles those routers' wake-ups, though with both planes up the other plane outvotes the noise. |
+| [Do so only while a media link between routers is down](../../experiments/fine-crossing) | 1 of 36 runs mutes. It is not yet in the product. |
+
+With that patch the link is crossed every 1.4 ms, and a step is testified on any two equally late messages of one run that are not side by side. The messages at the beats are still sent, so the pair that showed a blip still shows it.
+Noise needs the message between them to be late too. We drew 800 blips of 8.1 to 20 ms and 24 to 1,500 us, on links of 80 and 238 ms beside a cut link. None misaligned a frame, with the patch or without.
+All of this was simulated, and the two builds also differed by a few unrelated commits.
+
+The patch fails `drills.seed-7200024887`, which then mutes 8 frames needlessly just after its paused router returns. That was not traced. Of 40 other seeds one fails with it, and none without.
+Our guess is a pair of late messages while the other plane is up but not yet measured, in which case the faster crossing should last 3 s longer.
 
 **Guessed wrongly.** That the three were independent, so that only trusting the word would help. And the first test for a queue compared arrival times, which a switch's correction can put out of order.
 

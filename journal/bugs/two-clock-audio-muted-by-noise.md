@@ -38,7 +38,7 @@ and to admit only routes with a slot to spare refuses some that play. A link off
 
 **Tests.** `drills.seed-120037121`, `seed-120072779`, `seed-122098547` and `router-steps-far-away`. The three seeds have no long link, so their traffic and noise are as they were.
 
-**One more seed** from the search is open and not traced. In `drills.KnownIssue.seed-1310002175` a venue steps, and a route between two other clocks has a frame muted.
+**One more seed** from the search is open and not traced. In `drills.seed-1310002175` a venue steps, and a route between two other clocks had a frame muted. It passes since its timing moved.
 The same faults passed on all of 100 other seeds, so we take it for a coincidence of noise.
 
 Seed 1310002175 has since become a passing drill. It stopped failing when the rules for [late messages](step-hides-behind-an-equal-delay.md) changed, and was not traced.
@@ -47,3 +47,22 @@ Seed 1310002175 has since become a passing drill. It stopped failing when the ru
 
 **Tried again.** `drills.noise-in-both-planes` passed with seeds 1 to 500, where 4 of 500 once failed. `drills.seed-1100075363`, in which noise had left a route `single` for 3 s, passed with seeds 1 to 300.
 Noise on a very long link [does still mute](far-sound-is-muted-long-after-a-fault.md).
+
+## Two late messages beside a router's step
+
+`drills.router-steps-far-away` muted 3 frames with its own seed, and failed with 17 of seeds 1 to 100.
+
+**Cause.** After a slip of 500 us, the sound plane's long link had a message 41 us late, and the next one 8 us late. Lateness well under the slip was overlooked only if the messages on both sides were on time,
+so this left that plane's word thin for a round trip. But a long link is wary only because a late message may be the same step, and noise only adds, so neither of these could be.
+
+**Fix.** A slip makes a long link wary only if it has a message about as late, or two in a row that were plainly late. Otherwise the link is judged as if there were no slip. Short links are judged as before.
+
+| Tried | Of seeds 1 to 40, which fail |
+|---|---|
+| nothing | 1, 3, 5, 7, 9, 12, 24, 27, 29, 32, 34 |
+| let a neighbour that is too little late to be doubted end the run; dropped | 1, 7, 12, 24, 27, 29, 32 |
+| **the fix** | 7, 12, 24, 27, 32 |
+
+Of seeds 1 to 100, 9 now fail, and all were among the 17. We also drew 960 blips of a whole site, of 25 to 400 us and 8 to 14 ms, each from 0.3 s before a router's step to 0.7 s after it. None misaligned a frame, before or after.
+
+**Still open.** Each of those five seeds has a message that is late by about the step or more, which may be that step. `drills.KnownIssue.router-steps-beside-noise` has seed 7.

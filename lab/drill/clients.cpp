@@ -14,6 +14,7 @@ namespace fabric::lab {
 namespace {
 
 constexpr Nanos kNodePoll = 250ms;
+constexpr Nanos kWaitForRouter = 5s;  // longer than the search keeps one down
 constexpr std::size_t kMostAttempts = 6;
 constexpr std::size_t kMostOpenLookups = 8;  // at each replica
 
@@ -73,13 +74,14 @@ struct Clients::ForwardedRequest {
 };
 
 Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, AnswerCheck* history,
-                 Nanos patience)
+                 Nanos patience, std::size_t asks_at_once)
     : plant_(plant),
       seed_(seed),
       harness_(harness),
       judge_(judge),
       history_(history),
       patience_(patience),
+      asks_at_once_(std::min(asks_at_once, plant.replicas.size())),
       silent_(plant.processes.size()),
       leader_(plant.replicas.at(0)) {
   for (const ProcessId replica : plant.replicas) {
@@ -122,6 +124,23 @@ void Clients::ask(ProcessId via, web::Request request, TrueTime due, OnResponse 
 
 void Clients::operate(ProcessId home, web::Request request, TrueTime due, OnResponse done) {
   operate_from(desks_.at(home), home, std::move(request), due, std::move(done));
+}
+
+void Clients::operate_once_connected(ProcessId home, const web::Request& request, TrueTime due,
+                                     const OnResponse& done) {
+  operate(home, request, due, [=, this](std::optional<web::Response> response) {
+    const auto is_out_of_reach = [&](ProcessId replica) {
+      return replica != home && !paths_.at(replica).pass_control(desks_.at(home), harness_.now());
+    };
+    if (response || harness_.now() > due + kWaitForRouter ||
+        std::ranges::none_of(plant_.replicas, is_out_of_reach))
+      return done(std::move(response));
+    ++waiting_;
+    harness_.at(harness_.now() + kNodePoll, [=, this] {
+      --waiting_;
+      operate_once_connected(home, request, due, done);
+    });
+  });
 }
 
 void Clients::operate_from(ProcessId desk, ProcessId home, web::Request request, TrueTime due,
@@ -175,6 +194,7 @@ void Clients::attempt(const std::shared_ptr<ForwardedRequest>& forwarded) {
       });
     });
   });
+  if (number < asks_at_once_) go_on();
 }
 
 ProcessId Clients::next_replica() {

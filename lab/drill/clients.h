@@ -19,7 +19,7 @@ std::string outcome_of(const std::optional<web::Response>& response);
 class Clients {
  public:
   Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, AnswerCheck* history,
-          Nanos patience);
+          Nanos patience, std::size_t asks_at_once = 1);
   ~Clients() { harness_.flush(); }
 
   // Asks one process, with no delay on the way.
@@ -30,6 +30,10 @@ class Clients {
 
   // The same, for one who sits at any router, and pays the way to `home` too.
   void operate_from(ProcessId desk, ProcessId home, web::Request request, TrueTime due, OnResponse done = {});
+
+  // The same, but an operator who gets no reply while the desk has no way to some replica asks again.
+  void operate_once_connected(ProcessId home, const web::Request& request, TrueTime due,
+                              const OnResponse& done);
 
   void add_fault(const Fault& fault);  // for the operators' paths
 
@@ -65,6 +69,7 @@ class Clients {
   Judge& judge_;
   AnswerCheck* history_;  // may be null
   Nanos patience_;
+  std::size_t asks_at_once_;
   std::map<ProcessId, ProcessId> desks_;      // by replica: the router that its room's operators sit at
   std::map<ProcessId, FaultInjector> paths_;  // to each replica and desk
   std::vector<Fault> faults_;                 // so far, for desks to come

@@ -48,8 +48,11 @@ WorkloadSpec read_traffic(const boost::json::value& json) {
   take(spec.fixed_share, fields.number("fixed_share", 0, 1));
   take(spec.regions, fields.integer("regions", 1, 100));
   take(spec.crossing_share, fields.number("crossing_share", 0, 1));
+  take(spec.galleries, fields.integer("galleries", 1, 100));
+  take(spec.operators, fields.integer("operators", 1, kLarge));
+  take(spec.venue_interval, fields.time("venue_interval"));
   fields.refuse_unread();
-  if (std::min({spec.salvo_interval, spec.surge_interval, spec.shift_interval}) < 1ms) {
+  if (std::min({spec.salvo_interval, spec.surge_interval, spec.shift_interval, spec.venue_interval}) < 1ms) {
     throw std::invalid_argument("the traffic's intervals must be 1 ms or more");
   }
   return spec;
@@ -89,11 +92,13 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   take(drill.warm_up, fields.time("warm_up"));
   take(drill.settle, fields.time("settle"));
   drill.patience = std::max<Nanos>(fields.time("patience").value_or(drill.patience), 10ms);
+  take(drill.asks_at_once, fields.integer("asks_at_once", 1, 5));
   drill.poll = std::max<Nanos>(fields.time("poll").value_or(drill.poll), 10ms);
   drill.cpus = fields.number("cpus", kFewestCpus, kMostCpus);
   drill.control_only = fields.flag("control_only");
   drill.keeps_editions = fields.flag("keeps_editions");
   drill.heals = fields.flag("heals");
+  drill.kernel_forwarding = fields.flag("kernel_forwarding");
   drill.linearizable = fields.flag("linearizable");
   drill.wrap_after = fields.time("wrap_after");
   if (const auto* traffic = fields.find("traffic")) drill.traffic = read_traffic(*traffic);
@@ -103,8 +108,8 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   if (const auto* events = table["event"].as_array()) {
     fields.find("event");
     for (const auto& event : *events) {
-      drill.events.push_back(
-          {fmt::format("{}:{}", file.string(), event.source().begin.line), as_json(event)});
+      drill.events.push_back({fmt::format("{}:{}", file.string(), event.source().begin.line), as_json(event),
+                              file.parent_path()});
     }
   }
   fields.refuse_unread();
@@ -134,7 +139,8 @@ std::vector<EventLine> load_events(const std::filesystem::path& file) {
   for (std::string line; std::getline(lines, line);) {
     const std::string where = fmt::format("{}:{}", file.string(), ++number);
     boost::trim(line);
-    if (!line.empty()) events.push_back({where, placed(where, [&] { return parse_json(line); })});
+    if (!line.empty())
+      events.push_back({where, placed(where, [&] { return parse_json(line); }), file.parent_path()});
   }
   return events;
 }

@@ -13,6 +13,7 @@ namespace fabric::lab {
 struct EventLine {
   std::string where;  // its file and line, for errors
   boost::json::value json;
+  std::filesystem::path folder = {};  // where the files that it names are
 };
 
 // A bound on one number of the report, such as "take_ms.salvo.p99".
@@ -31,6 +32,7 @@ struct Drill {
   Nanos warm_up = 1s;               // from all live to the measured time
   Nanos settle = 4s;                // quiet, after it
   Nanos patience = 200ms;           // of an operator with no answer, before the next replica is asked as well
+  std::size_t asks_at_once = 1;     // replicas, to which an operator sends each request without waiting
   Nanos poll = 1s;                  // between lists of destinations
   std::optional<Nanos> wrap_after;  // simulated: from the launch until both RTP timestamps wrap
 
@@ -38,6 +40,7 @@ struct Drill {
 
   bool control_only = false;  // the plant carries less media than the one that it stands for
   bool keeps_editions = false;
+  bool kernel_forwarding = false;
   bool heals = false;         // simulated: every fault ends, and the plant must then come back to what it was
   bool linearizable = false;  // also check the history of routes; for small plants
   std::optional<WorkloadSpec> traffic;

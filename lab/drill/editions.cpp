@@ -41,15 +41,17 @@ void Editions::read(const Drill& drill, const boost::json::value& event) {
   const std::string id = required(fields.text("id"), "id");
   const Plant& running = steps_.empty() ? first_ : *steps_.back().plant;
   PlantText text = running.edition.text;
-  if (const auto after = fields.text("after")) {
-    const std::size_t place = text.toml.find(*after);
-    if (place == std::string::npos) throw std::invalid_argument("the plant file has no such text: " + *after);
-    const auto erased = fields.text("erase");
-    const std::size_t at = place + after->size();
-    if (erased && text.toml.compare(at, erased->size(), *erased) != 0)
-      throw std::invalid_argument("the plant file does not go on with: " + *erased);
-    erased ? text.toml.erase(at, erased->size())
-           : text.toml.insert(at, required(fields.text("insert"), "insert"));
+  const auto place_of = [&](const std::string& part) {
+    const std::size_t place = text.toml.find(part);
+    if (place == std::string::npos) throw std::invalid_argument("the plant file has no such text: " + part);
+    return place;
+  };
+  const auto after = fields.text("after");
+  if (const auto erased = fields.text("erase")) {
+    const std::string lead = after.value_or("");
+    text.toml.erase(place_of(lead + *erased) + lead.size(), erased->size());
+  } else if (after) {
+    text.toml.insert(place_of(*after) + after->size(), required(fields.text("insert"), "insert"));
   } else {
     text = load_plant(drill.plant_file.parent_path() / required(fields.text("plant"), "plant")).edition.text;
   }
@@ -98,6 +100,11 @@ void Editions::gather() {
     whole.processes[whole.destinations[id].node].destinations.push_back(id);
   for (const DestinationId id : present(first_.destinations))
     whole.destinations.edit()[id].first_route = first_.destinations[id].first_route;
+  // The judge starts from each one's first link offset, and learns of changes from the plant's answers.
+  for (Destination& destination : whole.destinations.edit()) {
+    destination.link_offset = destination.times().offset_of(FrameNumber{});
+    destination.offset_changes = {};
+  }
 
   Plant& lasting = lasting_;
   const auto leaves = [&](ProcessId id) { return last.processes[id].removed; };

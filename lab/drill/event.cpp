@@ -7,6 +7,7 @@
 #include "control/salvo.h"
 #include "host/faults/json_fields.h"
 #include "lab/drill/errors.h"
+#include "lab/drill/read_weather.h"
 #include "plant/names.h"
 
 namespace fabric::lab {
@@ -15,6 +16,7 @@ namespace {
 constexpr std::string_view kCalls[] = {"salvo", "resend", "cancel", "request", "apply"};
 constexpr std::string_view kChanges[] = {"kill",  "power_loss", "restart",   "start",
                                          "pause", "resume",     "save_disk", "hand_over"};
+constexpr int kMostRepeats = 10;
 constexpr std::string_view kDisks[] = {"old", "empty", "corrupt", "worn"};
 
 std::optional<std::size_t> position(std::span<const std::string_view> words, std::string_view word) {
@@ -70,6 +72,7 @@ Call read_call(const Plant& plant, JsonFields& fields, Call::Kind kind) {
     call.request.target = required(fields.text("path"), "path");
     if (const auto* body = fields.find("body")) call.request.body = serialize(*body);
     call.body_from = fields.text("body_from");
+    call.repeats = fields.flag("asks_again") ? kMostRepeats : 0;
   }
   return call;
 }
@@ -112,21 +115,7 @@ ProcessChange read_change(const Plant& plant, JsonFields& fields, ProcessChange:
   return change;
 }
 
-Weather read_weather(const Plant& plant, JsonFields& fields, bool stalls) {
-  Weather weather{.targets = fields.processes("target", plant)};
-  if (weather.targets.empty()) weather.targets = present(plant.processes);
-  if (!stalls) {
-    weather.trouble = Squeeze{required(fields.number("cpus", kFewestCpus, kMostCpus), "cpus")};
-    return weather;
-  }
-  const Nanos longest = required(fields.time("longest"), "longest_ms");
-  if (longest <= kShortestStall) throw std::invalid_argument("\"longest_ms\" must be over 0.5");
-  weather.trouble =
-      Stalls{required(fields.number("share", 0.0001, 0.99), "share"), longest, fields.flag("together")};
-  return weather;
-}
-
-void read_action(const Plant& plant, JsonFields& fields, Event& event) {
+void read_action(const Plant& plant, JsonFields& fields, const std::filesystem::path& folder, Event& event) {
   const std::string kind = required(fields.text("kind"), "kind");
   if (const auto call = position(kCalls, kind)) {
     event.action = read_call(plant, fields, static_cast<Call::Kind>(*call));
@@ -134,8 +123,8 @@ void read_action(const Plant& plant, JsonFields& fields, Event& event) {
     const auto change = read_change(plant, fields, static_cast<ProcessChange::Kind>(*found));
     event.duration = change.duration.value_or(0ns);
     event.action = change;
-  } else if (kind == "stall" || kind == "squeeze") {
-    event.action = read_weather(plant, fields, kind == "stall");
+  } else if (auto weather = read_weather(plant, kind, fields, folder)) {
+    event.action = *std::move(weather);
     event.duration = fields.time("duration").value_or(0ns);
   } else if (kind == "expect") {
     event.action = read_expectation(plant, fields);
@@ -151,7 +140,8 @@ void read_action(const Plant& plant, JsonFields& fields, Event& event) {
   fields.refuse_unread();
 }
 
-Event read_event(const Plant& plant, boost::json::value json, ProcessId leader) {
+Event read_event(const Plant& plant, const EventLine& line, ProcessId leader) {
+  boost::json::value json = line.json;
   for (const auto* key : {"target", "peer", "via"}) {
     auto* names = json.is_object() ? json.get_object().if_contains(key) : nullptr;
     if (names != nullptr) name_replicas(plant, leader, *names);
@@ -165,14 +155,14 @@ Event read_event(const Plant& plant, boost::json::value json, ProcessId leader) 
     event.anchor = Event::Anchor::acknowledged;
     event.anchor_id = *acknowledged;
   }
-  read_action(plant, fields, event);
+  read_action(plant, fields, line.folder, event);
   return event;
 }
 
 }  // namespace
 
 Event parse_event(const Plant& plant, const EventLine& line, ProcessId leader) {
-  return placed(line.where, [&] { return read_event(plant, line.json, leader); });
+  return placed(line.where, [&] { return read_event(plant, line, leader); });
 }
 
 }  // namespace fabric::lab

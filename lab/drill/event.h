@@ -24,6 +24,7 @@ struct Call {
   std::optional<Nanos> scheduled_in;
   std::optional<std::string> body_from;  // the id of an earlier request, whose reply is this one's body
   std::optional<std::string> expect;     // an outcome, or an HTTP status
+  int repeats = 0;                       // how often it is asked again, if it is answered 503
 };
 
 // What a list of destinations must say about some of them.

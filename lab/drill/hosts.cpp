@@ -38,8 +38,9 @@ struct Attendance {
 Attendance attend(const Plant& plant, const Drill& drill, Script& script, const WitnessOptions& options,
                   Harness& harness, Judge& judge) {
   const TrueTime begin = runtime::true_time_of(std::chrono::seconds{options.begin});
-  if (harness.now() + drill.warm_up > begin) throw std::invalid_argument("--begin leaves no time to warm up");
-  Clients clients(plant, drill.seed, harness, judge, nullptr, drill.patience);
+  if (!options.late && harness.now() + drill.warm_up > begin)
+    throw std::invalid_argument("--begin leaves no time to warm up");
+  Clients clients(plant, drill.seed, harness, judge, nullptr, drill.patience, drill.asks_at_once);
   Injuries injuries(plant, harness, clients, judge);
   harness.run_until(begin - drill.warm_up - kTimeToConnect);
   if (options.operate) {

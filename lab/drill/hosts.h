@@ -11,6 +11,7 @@ struct WitnessOptions {
   std::uint32_t begin = 0;    // of the measured time, in Unix seconds
   bool operate = false;       // this host sends the traffic
   bool look_up_last = false;  // and asks after no salvo until the end
+  bool late = false;          // its host has come back during the run, so it records only the rest
 };
 
 boost::json::object witness(const Plant& plant, const Drill& drill, const WitnessOptions& options);

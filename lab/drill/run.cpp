@@ -174,7 +174,8 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
                             Judge& judge, bool watch_host, std::optional<double> cpus, bool audits,
                             const std::vector<int>& all_cpus) {
   AnswerCheck history(plant);
-  Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience);
+  Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience,
+                  drill.asks_at_once);
   Injuries injuries(plant, harness, clients, judge);
   clients.poll_nodes();
   const std::optional<Nanos> launch =
@@ -198,6 +199,8 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   injuries.finish();
   judge.note_host_stalls(harness.host_stalls());
   judge.note_hold_ups(harness.hold_ups());
+  judge.note_starvation(script.starvation());
+  judge.note_rate_limits(script.rate_limits());
   const std::vector<ProcessId> crashed = harness.crashed();
   const HandOvers hand_overs = harness.hand_overs();
   const TrueTime end = harness.now();
@@ -248,9 +251,12 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   if (real && drill.cpus) runtime::keep_to(first_cpus(*drill.cpus));
   const auto cpus = real ? cpus_for_media(plant) : drill.cpus;
   Judge judge(whole, options);
-  const auto harness = real ? launch_plant(whole, drill.seed, *real, judge)
+  RealOptions launching = real.value_or(RealOptions{});
+  launching.has_wan = script.has_wan();
+  const auto harness = real ? launch_plant(whole, drill.seed, launching, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
   if (drill.keeps_editions) harness->keep_editions();
+  if (drill.kernel_forwarding) harness->forward_in_kernels();
   if (weather) harness->charge_for_work();
   if (script.has_cancels() && !options.strict && !options.hitless) harness->watch_hold_ups();
   if (!real && drill.cpus) harness->begin({present(plant.processes), Squeeze{*drill.cpus}, TrueTime::max()});

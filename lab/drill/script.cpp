@@ -21,6 +21,9 @@ constexpr Nanos kAfterLastEvent = 3s;
 // A fault timed from the start is handed out this early, so that real processes all begin it together.
 constexpr Nanos kFaultNotice = 30ms;
 
+// For a request that `asks_again`.
+constexpr Nanos kBetweenAskings = 200ms;
+
 bool allowed(const boost::json::value& wanted, const boost::json::value& shown) {
   if (const auto* choices = wanted.if_array())
     return std::ranges::any_of(*choices, [&](const auto& choice) { return allowed(choice, shown); });
@@ -39,6 +42,7 @@ Script::Script(const Plant& plant, const Drill& drill)
     event.at += dice_.between(0ns, event.spread);
     if (const auto* weather = std::get_if<Weather>(&event.action)) {
       has_weather_ = true;
+      has_wan_ |= std::holds_alternative<Wan>(weather->trouble);
       std::ranges::copy_if(weather->targets, std::inserter(slow_nodes_, slow_nodes_.end()),
                            [&](ProcessId id) { return plant_.processes[id].role == Role::node; });
     }
@@ -127,11 +131,27 @@ void Script::fire(const Cue& cue, TrueTime due) {
   if (auto* weather = std::get_if<Weather>(&event.action)) {
     weather->until = event.duration > 0ns ? due + event.duration : start_ + length_;
     harness_->begin(*weather);
+    if (const auto* wan = std::get_if<Wan>(&weather->trouble)) {
+      note_rate_limits(*wan, {due, weather->until});
+    } else {
+      for (const ProcessId id : weather->targets) starvation_[id].push_back({due, weather->until});
+    }
   }
   if (auto* fault = std::get_if<Fault>(&event.action)) {
     if (fault->end != TrueTime::max()) fault->end = due + event.duration;
     fault->start = due;
     injuries_->inject(std::move(*fault));
+  }
+}
+
+void Script::note_rate_limits(const Wan& wan, Window window) {
+  if (!wan.bits_per_s) return;
+  const auto crosses = [&](const Link& link) { return wan.parts(link.a, link.b); };
+  const auto sharing =
+      wan.lines == Wan::Lines::by_processes ? 1 : std::ranges::count_if(plant_.links, crosses);
+  for (LinkId link = 0; link < plant_.links.size(); ++link) {
+    if (crosses(plant_.links[link]))
+      rate_limits_.push_back({link, window, *wan.bits_per_s / static_cast<double>(sharing)});
   }
 }
 
@@ -163,6 +183,12 @@ void Script::send(const Cue& cue, Call call, TrueTime due) {
   if (call.body_from) call.request.body = replies_[*call.body_from];
 
   const auto done = [this, cue, call, posts, applies](const std::optional<web::Response>& response) {
+    if (response && response->status == 503 && call.repeats > 0) {
+      Call again = call;
+      --again.repeats;
+      const TrueTime then = harness_->now() + kBetweenAskings;
+      return harness_->at(then, [this, cue, again, then] { send(cue, again, then); });
+    }
     const std::string outcome = outcome_of(response);
     const std::string status = response ? std::to_string(response->status) : "no reply";
     if (response && call.kind == Call::Kind::other) replies_[call.id] = response->body;
@@ -177,7 +203,9 @@ void Script::send(const Cue& cue, Call call, TrueTime due) {
   if (call.via || call.kind == Call::Kind::other) {
     clients_->ask(call.via ? *call.via : clients_->next_replica(), call.request, due, done);
   } else {
-    clients_->operate(dice_.pick(editions_.lasting().replicas), call.request, due, done);
+    const ProcessId home = dice_.pick(editions_.lasting().replicas);
+    applies ? clients_->operate_once_connected(home, call.request, due, done)
+            : clients_->operate(home, call.request, due, done);
   }
   if (posts || applies) trigger(Anchor::sent, call.id);
 }

@@ -14,9 +14,12 @@ class Script {
   const Editions& editions() const { return editions_; }
 
   Nanos length() const { return length_; }
+  bool has_wan() const { return has_wan_; }
   bool has_weather() const { return has_weather_; }
   bool has_cancels() const { return has_cancels_; }
   const std::set<ProcessId>& slow_nodes() const { return slow_nodes_; }
+  const HoldUps& starvation() const { return starvation_; }                   // by weather, so far
+  const std::vector<RateLimit>& rate_limits() const { return rate_limits_; }  // likewise
   void play(Harness& harness, Clients& clients, Injuries& injuries);
 
   // The events' own expectations that were not met.
@@ -32,6 +35,7 @@ class Script {
   void send_traffic(std::size_t index);
   void trigger(Event::Anchor anchor, const std::string& id);
   void fire(const Cue& cue, TrueTime due);
+  void note_rate_limits(const Wan& wan, Window window);
   void save_and_send(const Cue& cue, Call call, TrueTime due);
   void send(const Cue& cue, Call call, TrueTime due);
   void check(const Cue& cue, const Expectation& expectation);
@@ -42,9 +46,12 @@ class Script {
   const Drill& drill_;
   Dice dice_;
   Nanos length_{0};
+  bool has_wan_ = false;
   bool has_weather_ = false;
   bool has_cancels_ = false;
   std::set<ProcessId> slow_nodes_;
+  HoldUps starvation_;
+  std::vector<RateLimit> rate_limits_;
   std::vector<TimedSalvo> traffic_;
   std::multimap<std::pair<Event::Anchor, std::string>, Cue> cues_;
   std::map<std::string, boost::json::value> drawn_;  // routes, by salvo

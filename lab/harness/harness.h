@@ -91,6 +91,7 @@ class Harness {
 
   // A simulated process then starts again on its latest edition, as a real one always does.
   virtual void keep_editions() {}
+  virtual void forward_in_kernels() {}
 
   // In a simulation, work then takes time.
   virtual void charge_for_work() {}
@@ -118,6 +119,7 @@ struct RealOptions {
   std::uint16_t base_port = 0;  // 0: any that is free
   unsigned readers = 0;         // the judge's threads; 0: by the size of the plant
   Timing timing = Timing::judge;
+  bool has_wan = false;  // among its weather
 };
 
 inline constexpr std::size_t kWitnessConnections = 128;  // to each replica

@@ -61,11 +61,10 @@ PlantProcesses::~PlantProcesses() {
 
 void PlantProcesses::launch(const RealOptions& options, std::uint64_t seed) {
   if (!fs::exists(options.fabric)) throw std::runtime_error(options.fabric.string() + " has not been built");
-  const int base_port = options.base_port != 0 ? options.base_port : runtime::find_base_port(plant_);
-  up_ = children_.start(kUp,
-                        {options.fabric, "up", options.plant_file, "--dir", dir_, "--base-port",
-                         std::to_string(base_port), "--seed", std::to_string(seed), "--test-signal"},
-                        dir_ / "up.log");
+  std::vector<std::string> argv{options.fabric, "up", options.plant_file, "--dir", dir_, "--test-signal"};
+  argv.insert(argv.end(), {"--base-port", std::to_string(options.base_port), "--seed", std::to_string(seed)});
+  if (options.has_wan) argv.emplace_back("--no-shared-memory");  // which would pass it by
+  up_ = children_.start(kUp, argv, dir_ / "up.log");
 }
 
 bool PlantProcesses::found() {

@@ -6,6 +6,7 @@
 #include "host/runtime/true_clock.h"
 #include "lab/harness/processes.h"
 #include "lab/harness/real_time.h"
+#include "lab/harness/real_wan.h"
 #include "lab/harness/real_weather.h"
 #include "lab/harness/stall_watch.h"
 #include "lab/harness/usage.h"
@@ -23,8 +24,9 @@ class RealPlant final : public RealTime {
         processes_(plant, options.keep),
         told_(plant.processes.size()),
         judge_(judge),
-        weather_(seed) {
+        weather_(plant, seed) {
     judge.trace_to(processes_.dir());
+    if (options.has_wan) wan_.emplace(plant, options.base_port, seed);
     processes_.launch(options, seed);
     while (!processes_.found()) {
       if (now() > launched() + kLongestLaunch) throw std::runtime_error("the plant did not start in time");
@@ -40,7 +42,10 @@ class RealPlant final : public RealTime {
     for (ProcessId id = 0; id < plant_.processes.size(); ++id) tell(id);
   }
 
-  void begin(const Weather& weather) override { weather_.begin(weather); }
+  void begin(const Weather& weather) override {
+    const auto* wan = std::get_if<Wan>(&weather.trouble);
+    wan != nullptr ? wan_.value().begin(*wan, weather.until) : weather_.begin(weather);
+  }
 
   void start(ProcessId process) override {
     processes_.start(process);
@@ -113,6 +118,7 @@ class RealPlant final : public RealTime {
     for (; connected_ < plant_.processes.size() && !processes_.url(connected_).empty(); tell(connected_++)) {
       connect(processes_.url(connected_), {});
       weather_.follow(connected_, processes_.pid(connected_));
+      if (wan_) wan_->follow(connected_, processes_.pid(connected_));
     }
   }
 
@@ -149,6 +155,7 @@ class RealPlant final : public RealTime {
 
   void follow(ProcessId process) {
     weather_.follow(process, processes_.pid(process));
+    if (wan_) wan_->follow(process, processes_.pid(process));
     if (stalls_) stalls_->follow(processes_.pid(process));
     if (waits_) waits_->follow(processes_.pid(process));
     tell(process);
@@ -179,6 +186,7 @@ class RealPlant final : public RealTime {
   std::vector<Told> told_;
   Judge& judge_;
   RealWeather weather_;
+  std::optional<RealWan> wan_;
   ProcessId connected_ = 0;
   DestinationId watched_ = plant_.edition.first.destinations;
   std::optional<StallWatch> stalls_;
@@ -189,7 +197,10 @@ class RealPlant final : public RealTime {
 
 std::unique_ptr<Harness> launch_plant(const Plant& plant, std::uint64_t seed, const RealOptions& options,
                                       Judge& judge) {
-  return std::make_unique<RealPlant>(plant, seed, options, judge);
+  if (options.has_wan) enter_own_network();  // before the harness starts any thread
+  RealOptions chosen = options;
+  if (chosen.base_port == 0) chosen.base_port = runtime::find_base_port(plant);
+  return std::make_unique<RealPlant>(plant, seed, chosen, judge);
 }
 
 }  // namespace fabric::lab

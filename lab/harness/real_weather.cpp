@@ -22,7 +22,7 @@ std::vector<int> first_cpus(double count, std::vector<int> cpus) {
   return cpus;
 }
 
-RealWeather::RealWeather(std::uint64_t seed) : dice_(seed, 5) {
+RealWeather::RealWeather(const Plant& plant, std::uint64_t seed) : plant_(plant), dice_(seed, 5) {
   boost::asio::post(worker_.context(), [] {
     prctl(PR_SET_TIMERSLACK, 1);
     runtime::run_in_real_time(runtime::Urgency::witness);
@@ -37,6 +37,11 @@ void RealWeather::follow(ProcessId process, pid_t pid) {
 }
 
 void RealWeather::begin(const Weather& weather) {
+  if (const auto* hosts = std::get_if<HostStalls>(&weather.trouble)) {
+    return after(0ns, [this, hosts = *hosts, until = weather.until] {
+      for (const auto& host : hosts.draw(dice_, runtime::true_now(), until)) replay(host);
+    });
+  }
   const auto* stalls = std::get_if<Stalls>(&weather.trouble);
   if (stalls == nullptr) return squeeze(weather);
   after(0ns, [this, sets = stalled_sets(weather), stalls = *stalls, until = weather.until] {
@@ -57,6 +62,30 @@ void RealWeather::stall_later(const std::vector<ProcessId>& set, const Stalls& s
       hold(set, false);
       stall_later(set, stalls, until);
     });
+  });
+}
+
+// A signal cannot stop the kernel's network. Stopping the routers and replicas holds up the same media and
+// entries, and leaves the nodes to play what they have, as they would.
+void RealWeather::replay(const std::shared_ptr<const HostReplay>& host) {
+  const HostTrace& trace = *host->trace;
+  const TrueTime now = runtime::true_now();
+  for (std::size_t cpu = 0; cpu < trace.cpus.size(); ++cpu)
+    replay(host, trace.cpus[cpu], host->on_cpu(cpu), now);
+  std::vector<ProcessId> relays = host->processes;
+  std::erase_if(relays, [&](ProcessId id) { return plant_.processes[id].role == Role::node; });
+  replay(host, trace.in, relays, now);
+  replay(host, trace.out, relays, now);
+}
+
+void RealWeather::replay(const std::shared_ptr<const HostReplay>& host, const Standstills& lane,
+                         const std::vector<ProcessId>& set, TrueTime from) {
+  const auto stop = host->first_after(lane, from);
+  if (!stop || set.empty()) return;
+  after(stop->from - runtime::true_now(), [=, this, &lane] {
+    hold(set, true);
+    after(stop->until - runtime::true_now(), [=, this] { hold(set, false); });
+    replay(host, lane, set, stop->from);
   });
 }
 

@@ -17,7 +17,7 @@ namespace fabric::lab {
 
 class RealWeather {
  public:
-  explicit RealWeather(std::uint64_t seed);
+  RealWeather(const Plant& plant, std::uint64_t seed);
   ~RealWeather() { worker_.stop(); }
 
   // Pid 0 for a process that is dead, or that the drill has paused and so must not be woken.
@@ -35,9 +35,13 @@ class RealWeather {
 
   void after(Nanos wait, std::function<void()> task);
   void stall_later(const std::vector<ProcessId>& set, const Stalls& stalls, TrueTime until);
+  void replay(const std::shared_ptr<const HostReplay>& host);
+  void replay(const std::shared_ptr<const HostReplay>& host, const Standstills& lane,
+              const std::vector<ProcessId>& set, TrueTime from);
   void hold(const std::vector<ProcessId>& set, bool held);
   void squeeze(const Weather& weather);
 
+  const Plant& plant_;
   std::vector<int> cpus_ = runtime::allowed_cpus();  // before the lab moves to the plant's spare ones
   Dice dice_;
   std::mutex mutex_;

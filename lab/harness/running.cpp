@@ -4,6 +4,7 @@
 #include <map>
 
 #include "app/launch/access.h"
+#include "app/launch/edition.h"
 #include "host/faults/json_fields.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/true_clock.h"
@@ -29,7 +30,10 @@ class RunningPlant final : public RealTime {
     if (!options.dir.empty()) adopt(options.dir, seed);
     const auto credentials = launch::credentials_for(plant, plant.replicas, options.credentials);
     const http::Access access = launch::access_as(security::Rank::admin, credentials);
-    const runtime::PortLayout layout(plant, options.base_port);
+    Plant placed = plant;
+    if (!options.dir.empty())
+      launch::inherit_ports(placed, launch::read_kept_edition(options.dir), options.base_port);
+    const runtime::PortLayout layout(placed, options.base_port);
     for (ProcessId id = 0; id < plant.processes.size(); ++id) {
       connect(layout.url(plant, id, credentials.has_value()), access);
     }

@@ -58,6 +58,7 @@ class SimulatedPlant final : public Harness {
   }
   void begin(const Weather& weather) override { world_.begin(weather); }
   void keep_editions() override { world_.keep_editions(); }
+  void forward_in_kernels() override { world_.forward_in_kernels(); }
   void charge_for_work() override { world_.charge_for_work(); }
   void watch_hold_ups() override {
     world_.on_held_up = [this](ProcessId process, TrueTime from, TrueTime until) {

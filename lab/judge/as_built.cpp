@@ -17,7 +17,8 @@ bool hides_delay(const Link& link) { return link.injected.hidden_delay > 0ns; }
 // What crossing the link adds to a clock's doubt. Only a hidden delay excuses anything.
 Nanos doubt_across(const Link& link) {
   if (!hides_delay(link)) return 0ns;
-  return link.asymmetry_stated ? link.max_asymmetry / 2 : link.injected.hidden_delay;
+  const Nanos half = link.max_asymmetry / 2;
+  return link.asymmetry_stated ? half : std::min(half, link.injected.hidden_delay);
 }
 
 // Each process's doubt, beyond the widest bound that is stated for a host clock.
@@ -57,6 +58,9 @@ Plant as_built(Plant plant) {
     const Nanos back = link.injected.b_to_a.delay + link.injected.hidden_delay;
     if (there + back <= link.a_to_b.steady + link.b_to_a.steady) continue;
     link.asymmetry_stated = false;
+    // Where a delay is stated, the rest may be a queue.
+    if (std::min(link.a_to_b.steady, link.b_to_a.steady) > 0ns)
+      link.max_asymmetry += there + back - link.a_to_b.steady - link.b_to_a.steady;
     link.a_to_b.steady = there;
     link.b_to_a.steady = back;
   }

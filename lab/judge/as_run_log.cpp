@@ -7,6 +7,16 @@
 #include "lab/judge/reading.h"
 
 namespace fabric::lab {
+namespace {
+
+// "cam@3-4" from "cam:audio2@3-4".
+std::string without_level(std::string name) {
+  if (const std::size_t level = name.find(':'); level != std::string::npos)
+    name.erase(level, std::min(name.find('@', level), name.size()) - level);
+  return name;
+}
+
+}  // namespace
 
 LogAsRead LogAsRead::read(std::string replica, std::string_view reply) {
   LogAsRead log{std::move(replica)};
@@ -26,7 +36,7 @@ LogAsRead LogAsRead::read(std::string replica, std::string_view reply) {
       continue;
     }
     log.lines.push_back({time("time"), word("destination"), word("level"), word("result"), word("salvo"),
-                         word("to").substr(0, word("to").find(':')),
+                         without_level(word("to")),
                          reading::number(reading::field(line, "frame")).value_or(0)});
   }
   std::ranges::reverse(log.lines);

@@ -15,7 +15,7 @@ struct LogAsRead {
     std::string level;
     std::string result;
     std::string salvo;
-    std::string to;  // the source's name alone
+    std::string to;  // the source's name and channels, without a level
     std::int64_t frame = 0;
 
     auto operator<=>(const Line&) const = default;

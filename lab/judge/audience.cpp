@@ -15,7 +15,8 @@ Audience::Audience(const Plant& plant, std::span<const Tape> tapes)
     for (const Tape* tape : its_tapes) {
       const Nanos lasts = tape->grid().period() + 1ms;
       for (const FrameSpan& run : tape->runs()) {
-        for (const FlowId flow : tape->route(run)) {
+        for (const FlowId routed : tape->route(run)) {
+          const FlowId flow = whole_flow(routed);
           if (flow < viewings_.size()) add_window(by_flow[flow], {run.due, run.last_due + lasts});
         }
       }
@@ -25,7 +26,8 @@ Audience::Audience(const Plant& plant, std::span<const Tape> tapes)
 }
 
 bool Audience::shows(FlowId flow, TrueTime time, const std::string* site) const {
-  return flow < viewings_.size() && std::ranges::any_of(viewings_[flow], [&](const Viewings& viewings) {
+  return plant_.has_flow(flow) &&
+         std::ranges::any_of(viewings_[whole_flow(flow)], [&](const Viewings& viewings) {
            return (!site || plant_.processes[viewings.node].site == *site) &&
                   meets(viewings.windows, {time, time});
          });
@@ -33,7 +35,7 @@ bool Audience::shows(FlowId flow, TrueTime time, const std::string* site) const 
 
 std::vector<ProcessId> Audience::nodes_showing(FlowId flow, TrueTime time) const {
   std::vector<ProcessId> nodes;
-  for (const Viewings& viewings : viewings_[flow]) {
+  for (const Viewings& viewings : viewings_[whole_flow(flow)]) {
     if (meets(viewings.windows, {time, time})) nodes.push_back(viewings.node);
   }
   return nodes;

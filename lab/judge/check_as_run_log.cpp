@@ -3,6 +3,7 @@
 
 #include "lab/judge/as_run_log.h"
 #include "lab/judge/hearing.h"
+#include "plant/channel_map.h"
 
 namespace fabric::lab {
 namespace {
@@ -48,7 +49,7 @@ class Audit {
   }
 
   std::string source(FlowId flow) const {
-    return flow < hearing_.plant.flows.size() ? hearing_.plant.source_of(flow).name : "";
+    return hearing_.plant.has_flow(flow) ? hearing_.plant.source_of(flow).name + channels_suffix(flow) : "";
   }
 
   bool is_routed(const FrameSpan& run) const {
@@ -70,6 +71,10 @@ class Audit {
     const FrameSpan& run = runs.front();
     if (line.result == "marked") return run.marked_levels == 0;
     if (line.result == "clear") return run.marked_levels != 0;
+    // A node that heard late of a change of link offset cut at the time that the old one gave.
+    const Grid& grid = tape_.grid();
+    if (line.result == "cut" && grid.has_changes() && abs(line.time - grid.due(line.frame)) >= grid.period())
+      return true;
     const auto level =
         std::ranges::find_if(destination_.levels, [&](const auto& each) { return each.name == line.level; });
     return plays(line) && level != destination_.levels.end() &&

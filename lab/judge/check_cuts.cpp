@@ -98,6 +98,15 @@ class CutCheck {
            put_backs_.is_rightful(cut.level, cut.flow, cut.frame);
   }
 
+  // The take that a put-back has given this level to, and that must be put back in its turn.
+  const Take* restored_by(const Cut& cut) const {
+    const LevelState& level = levels_[cut.level];
+    const Take* held = put_backs_.still_held(cut.level, cut.flow, cut.frame);
+    const bool was_overridden =
+        held && level.owner && level.owner->withdrawn() && !level.owner->precedes(*held);
+    return was_overridden && put_backs_.may_be_astray(cut.level, level.flow, cut.frame) ? held : nullptr;
+  }
+
   void check_put_back(const Cut& cut) {
     const auto blame = [&](std::string_view promise, const std::string& kind, std::string_view why) {
       hearing_.accuse(
@@ -214,6 +223,11 @@ class CutCheck {
     if ((best_fit > Fit::excused || doubtful) && may_be_put_back(cut)) {
       check_put_back(cut);
       level = {.flow = cut.flow, .since = cut.frame};
+      return;
+    }
+    if (const Take* restored = best_fit > Fit::excused ? restored_by(cut) : nullptr) {
+      check_put_back(cut);
+      level = {.flow = cut.flow, .owner = restored, .since = cut.frame};
       return;
     }
     if (best && !best->fired && !best->named.empty()) note_fired(*best, cut);

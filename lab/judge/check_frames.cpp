@@ -35,6 +35,7 @@ class FrameCheck {
         wrong_frames_(hearing.wrong_frames[id]),
         destination_(hearing.plant.destinations[id]),
         tape_(hearing.tapes[id]),
+        kept_(hearing.ledger.kept_offsets[id]),
         stay_(time_on_duty(hearing, id)) {}
 
   void run() {
@@ -74,7 +75,7 @@ class FrameCheck {
   }
 
   TrueTime due_of(const FrameSpan& run, std::int64_t frame) const {
-    return run.due + (frame - run.frame) * tape_.grid().period();
+    return run.due + (tape_.grid().due(frame) - tape_.grid().due(run.frame));
   }
 
   Window on_its_way(TrueTime due) const {
@@ -202,7 +203,8 @@ class FrameCheck {
     TrueTime first;
     for (std::int64_t frame = run.frame; frame < run.end; ++frame) {
       const TrueTime due = due_of(run, frame);
-      if (due < measured_.from || due >= stay_.until || excuses.cover(due)) continue;
+      if (due < measured_.from || due >= stay_.until || excuses.cover(due) || kept_.overtakes(run, frame))
+        continue;
       if (frames++ == 0) first = due;
       if (frame >= first_ && frame < end_ && !is_idle(run)) {  // as for the total
         ++counted;
@@ -234,6 +236,7 @@ class FrameCheck {
   std::int64_t wrong_frames_;
   const Destination& destination_;
   const Tape& tape_;
+  const KeptOffsets& kept_;
   Window stay_;
   Window measured_{std::max(hearing_.measured.from, stay_.from),
                    std::min(hearing_.measured.until, stay_.until)};
@@ -259,9 +262,21 @@ void check_coverage(Hearing& hearing) {
       fmt::format("{:.1f}% of the frames went unchecked, or were lost while the host stalled", 100 * share));
 }
 
+// Due times follow what the plant announces, so it must announce nothing that it had no cause for.
+void check_offsets(Hearing& hearing) {
+  if (!hearing.ledger.editions_asked.empty()) return;
+  for (DestinationId id = 0; id < hearing.tapes.size(); ++id) {
+    const Destination& destination = hearing.plant.destinations[id];
+    if (destination.has_auto_offset() || !hearing.tapes[id].grid().has_changes()) continue;
+    hearing.accuse("P2", "mislabelled", destination.name, hearing.measured.until,
+                   "its link offset was changed, and nobody had asked for a change");
+  }
+}
+
 }  // namespace
 
 void check_frames(Hearing& hearing) {
+  check_offsets(hearing);
   for (DestinationId id = 0; id < hearing.tapes.size(); ++id) FrameCheck(hearing, id).run();
   check_coverage(hearing);
 }

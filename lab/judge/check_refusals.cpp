@@ -4,6 +4,7 @@
 #include "lab/judge/inspector.h"
 #include "lab/judge/needs.h"
 #include "lab/judge/stays.h"
+#include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/timing.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Nanos kRegaining = 3s;  // contact, a quorum, a path or a source, after a fault
 constexpr Nanos kRequestLife = 2500ms;
+constexpr Nanos kStrainMayPass = 2s;  // so a cue further ahead is not refused for it
 constexpr std::ptrdiff_t kOverloadedAt = 64;
 constexpr std::size_t kMostWaiting = 256;
 
@@ -66,8 +68,10 @@ class Grounds {
         {"not know the time", &Grounds::registry_is_out_of_reach, true},
         {"held up for too long", &Grounds::was_held_up, true, &Grounds::took_long},
         {"no contact with its node", &Grounds::node_is_out_of_reach, true},
+        {"was not ready in time", &Grounds::may_be_unready, true, &Grounds::waited_for_all},
         {"cannot keep up", &Grounds::is_losing_frames},
         {"so many takes from one user", &Grounds::is_of_a_flood},
+        {"has no CPU time", &Grounds::lacks_cpu_time, true, &Grounds::yields_to_strain},
         {"overloaded", &Grounds::is_overloaded},
         {"too many", &Grounds::is_overloaded},
         {"takes waiting", &Grounds::has_many_takes},
@@ -75,6 +79,7 @@ class Grounds {
         {"is absent", &Grounds::is_absent, true},
         {"no path carries", &Grounds::lacks_path, true},
         {"lacks capacity", &Grounds::lacks_capacity},
+        {"is full: it has just carried", &Grounds::link_is_full},
         {"link offset", &Grounds::is_too_far},
         {"formats differ", &Grounds::formats_differ},
         {"removed from the plant", &Grounds::plant_changes},
@@ -108,15 +113,15 @@ class Grounds {
   Route asked() const {
     Route flows = take_ ? take_->flows : Route{};
     if (salvo_.undoes && refused_.destination) flows = played();
-    std::erase_if(flows, [&](FlowId flow) { return flow >= plant_.flows.size(); });
-    return flows;
+    std::erase_if(flows, [&](FlowId flow) { return !plant_.has_flow(flow); });
+    return whole_flows(std::move(flows));
   }
 
   Route played() const {
     std::set<FlowId> flows;
     const Tape& tape = hearing_.tapes[*refused_.destination];
     for (const FrameSpan& run : tape.runs()) flows.insert(tape.route(run).begin(), tape.route(run).end());
-    return {flows.begin(), flows.lower_bound(plant_.flows.size())};
+    return {flows.begin(), flows.end()};
   }
 
   // With those that it leaves as they are.
@@ -126,7 +131,7 @@ class Grounds {
       std::ranges::copy(played(), std::back_inserter(flows));
       for (const Take* other : ledger_.takes_for(*refused_.destination))
         std::ranges::copy_if(other->flows, std::back_inserter(flows),
-                             [&](FlowId flow) { return flow < plant_.flows.size(); });
+                             [&](FlowId flow) { return plant_.has_flow(flow); });
     }
     return flows;
   }
@@ -225,14 +230,39 @@ class Grounds {
   }
   bool node_is_out_of_reach() const { return refused_.destination && is_out_of_reach(destination().node); }
 
+  // Only a salvo that requires all may be refused for that, and only after a second's wait.
+  bool waited_for_all() const { return salvo_.requires_all && window_.until - window_.from >= 1s; }
+  bool may_be_unready() const {
+    return refused_.destination && waited_for_all() &&
+           faults_.may_delay_take(destination().node, asked(), lately());
+  }
+
+  bool yields_to_strain() const {
+    const Nanos stepped = faults_.clock_error({TrueTime::min(), window_.until});
+    return !salvo_.forced && (!salvo_.asked_frame || notice() <= kStrainMayPass + stepped);
+  }
+
   // Status tells of a loss for 4 s, and may be 2 s old. What the judge did not read may have been one.
   bool is_losing_frames() const {
-    if (!refused_.destination || salvo_.forced) return false;
+    if (!refused_.destination || !yields_to_strain()) return false;
     for (const FrameSpan& run : hearing_.tapes[*refused_.destination].from(window_.from - 6s)) {
       if (run.due > window_.until) break;
       if (run.flaw >= Flaw::marked) return true;
     }
     return false;
+  }
+
+  bool lacks_cpu_time() const {
+    const Window before{window_.from - kRegaining, window_.until};
+    const auto was_starved = [&](const auto& entry) {
+      const auto is_then = [&](Window time) {
+        return time.from <= before.until && time.until >= before.from;
+      };
+      return says(fmt::format("\"{}\"", plant_.processes[entry.first].name)) &&
+             std::ranges::any_of(entry.second, is_then);
+    };
+    return yields_to_strain() &&
+           (meets(faults_.full_cpus, before) || std::ranges::any_of(faults_.starvation, was_starved));
   }
 
   bool has_many_takes() const {
@@ -242,7 +272,7 @@ class Grounds {
   bool is_absent() const {
     const auto lost = [&](FlowId flow) {
       const auto takes_it = [&](const FaultNote& fault) {
-        return overlaps(fault, lately()) && std::ranges::count(fault.flows, flow) > 0;
+        return overlaps(fault, lately()) && uses_flow(fault.flows, flow);
       };
       const Flow& spec = plant_.flows[flow];
       return says(hearing_.describe(flow)) &&
@@ -292,31 +322,44 @@ class Grounds {
     return paths_may_differ() || std::ranges::any_of(flows, too_late_with);
   }
 
-  // The link that it names must be too small for all the flows that anyone has asked for.
-  bool lacks_capacity() const {
+  // Whether it names the link, and all the flows that anyone has asked for would not fit in that rate.
+  bool names_too_small(const Link& link, double bits_per_s) const {
+    const auto names = [&](ProcessId id) { return says('"' + plant_.processes[id].name + '"'); };
+    if (!names(link.a) || !names(link.b)) return false;
     std::set<FlowId> flows;
     for (DestinationId id = 0; id < plant_.destinations.size(); ++id) {
-      flows.insert(plant_.destinations[id].first_route.begin(), plant_.destinations[id].first_route.end());
+      const auto add = [&](const Route& route) {
+        std::ranges::transform(route, std::inserter(flows, flows.end()), whole_flow);
+      };
+      add(plant_.destinations[id].first_route);
       for (const Take* take : ledger_.takes_for(id)) {
-        if (take->salvo->due <= window_.until) flows.insert(take->flows.begin(), take->flows.end());
+        if (take->salvo->due <= window_.until) add(take->flows);
       }
     }
     std::int64_t demand = 0;
     for (const FlowId flow : flows)
-      demand += flow < plant_.flows.size() ? trunk_bit_rate(plant_.flows[flow].format) : 0;
+      demand += plant_.has_flow(flow) ? trunk_bit_rate(plant_.flows[flow].format) : 0;
+    const auto planes = std::ranges::count_if(kPlanes, [&](Plane plane) { return link.planes.has(plane); });
+    return static_cast<double>(demand * planes) > bits_per_s;
+  }
+
+  bool lacks_capacity() const {
     return std::ranges::any_of(plant_.links, [&](const Link& link) {
-      const auto names = [&](ProcessId id) { return says('"' + plant_.processes[id].name + '"'); };
-      const auto planes = std::ranges::count_if(kPlanes, [&](Plane plane) { return link.planes.has(plane); });
-      return names(link.a) && names(link.b) && demand * planes > link.capacity;
+      return names_too_small(link, static_cast<double>(link.capacity));
+    });
+  }
+
+  bool link_is_full() const {
+    return !salvo_.forced && std::ranges::any_of(faults_.rate_limits, [&](const RateLimit& limit) {
+      return limit.window.from <= window_.until && limit.window.until >= lately().from &&
+             names_too_small(plant_.links[limit.link], limit.bits_per_s);
     });
   }
 
   bool formats_differ() const {
     for (std::size_t level = 0; take_ && level < take_->flows.size(); ++level) {
       const FlowId flow = take_->flows[level];
-      if (flow < plant_.flows.size() &&
-          !can_feed(plant_.flows[flow].format, destination().levels[level].format))
-        return true;
+      if (plant_.has_flow(flow) && !can_play(plant_, flow, destination().levels[level])) return true;
     }
     return plant_changes();
   }

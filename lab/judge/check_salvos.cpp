@@ -31,6 +31,14 @@ bool is_starved(const Hearing& hearing, const Tape& tape, Window window) {
          meets(times_of_loss({&tape, 1}, {window}), window);
 }
 
+// From the loss of most replicas' logs until a forced recovery, nothing can give a take a new frame.
+bool awaits_recovery(const Hearing& hearing, Window window) {
+  const std::vector<TrueTime>& recoveries = hearing.ledger.recoveries;
+  const auto next = std::ranges::lower_bound(recoveries, window.from);
+  const TrueTime since = next == recoveries.begin() ? TrueTime::min() : next[-1];
+  return next != recoveries.end() && hearing.faults.may_have_lost_log({since, window.until});
+}
+
 // A take that missed its frame is dropped if later ones claim its levels before it is rescheduled.
 bool overtaken(const Hearing& hearing, const Take& take, DestinationId id, bool or_while_starved) {
   const Tape& tape = hearing.tapes[id];
@@ -45,7 +53,7 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id, bool 
       return !other->precedes(take) &&
              (time_played(tape, take.named.back(), other->planned) < kRescheduleWithin ||
               hearing.faults.may_delay_take(hearing.plant.destinations[id].node, take.flows, before) ||
-              hearing.faults.may_await_a_write(before) ||
+              hearing.faults.may_await_a_write(before) || awaits_recovery(hearing, before) ||
               (or_while_starved && is_starved(hearing, tape, {tape.due(take.named.back()), before.until})));
     };
     if (std::ranges::none_of(hearing.ledger.takes_for(id), claims)) return false;
@@ -159,6 +167,7 @@ bool displaced(const Hearing& hearing, const Take& take) {
 struct Split {
   std::vector<const Take*> stragglers;
   Window first_cut{TrueTime::max(), TrueTime::max()};  // from when it was first named for
+  Nanos first_end = Nanos::max();                      // of the period in which that was
 };
 
 // Destinations differ in rate and link offset, so one instant is anything within a period of it.
@@ -166,7 +175,7 @@ Split find_split(const Hearing& hearing, const Salvo& salvo) {
   Split split;
   std::vector<std::pair<const Take*, Nanos>> starts;  // of the period in which each cut
   std::vector<const Take*> failed;
-  Nanos first_end = Nanos::max();
+  Nanos& first_end = split.first_end;
   bool on_time = false;
   for (const Take& take : salvo.takes) {
     if (!take.destination || take.named.empty() || take.state == Take::State::cancelled) continue;
@@ -189,9 +198,22 @@ Split find_split(const Hearing& hearing, const Salvo& salvo) {
   return split;
 }
 
+// By its output alone, so a take counts though it was replaced before it could cut, or cut on no named frame.
+bool shows_old_source(const Hearing& hearing, const Take& take, const Split& split) {
+  if (!take.destination || take.named.empty() || take.state == Take::State::cancelled) return false;
+  const Tape& tape = hearing.tapes[*take.destination];
+  if (split.first_end == Nanos::max() || (take.fired && tape.grid().due(*take.fired - 1) < split.first_end))
+    return false;
+  Take with_first = take;
+  with_first.fired = take.planned;
+  while (tape.grid().due(*with_first.fired) < split.first_end) ++*with_first.fired;
+  return standing_of(with_first, tape, hearing.ledger.takes_for(*take.destination)) == Standing::missing;
+}
+
 void check_split(Hearing& hearing, const Salvo& salvo) {
   const Split split = find_split(hearing, salvo);
-  if (split.stragglers.empty()) return;
+  const auto lags = [&](const Take& take) { return shows_old_source(hearing, take, split); };
+  if (split.stragglers.empty() && std::ranges::none_of(salvo.takes, lags)) return;
   ++hearing.verdict.split_salvos;
   const Window cut{split.first_cut.from, split.first_cut.until + kLateAfter};
   const Window preparing{std::max(salvo.due, cut.from - kPreparation), cut.until};

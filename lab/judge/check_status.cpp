@@ -189,7 +189,7 @@ class RowCheck {
     const Paths& paths = hearing_.faults.paths(window, in_time ? fewest_links(window) : most_links(window));
     const PlaneSet late = in_time ? late_planes(hearing_.plant, paths, destination_, flows) : PlaneSet{};
     for (const FlowId flow : flows) {
-      if (flow >= hearing_.plant.flows.size()) continue;
+      if (!hearing_.plant.has_flow(flow)) continue;
       if (hearing_.plant.flows[flow].node == destination_.node) return !in_time;
       for (const Plane plane : kPlanes) {
         if (!paths.upstream(destination_.node, flow, plane)) return false;

@@ -70,8 +70,7 @@ void check_protection(Hearing& hearing, const StatusAnswer& answer, DestinationI
         runs.front().route != hearing.tapes[id].from(window.until).front().route)
       return;  // the flows of a new route have had no time to show their loss
     for (const FlowId flow : hearing.tapes[id].route(runs.front())) {
-      if (flow >= hearing.plant.flows.size() ||
-          !has_lossy_plane(hearing, fault, destination.node, flow, window))
+      if (!hearing.plant.has_flow(flow) || !has_lossy_plane(hearing, fault, destination.node, flow, window))
         continue;
       return hearing.accuse("P6", "false_protection", destination.name, answer.asked,
                             fmt::format("it showed both planes, and one had lost {:.0f}% of {} for 3 s",

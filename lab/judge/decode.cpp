@@ -1,8 +1,10 @@
 #include "lab/judge/decode.h"
 
 #include <algorithm>
+#include <bitset>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
+#include <utility>
 
 #include "lab/judge/grid.h"
 
@@ -95,6 +97,33 @@ std::optional<std::int64_t> find_block(Bytes bytes, std::size_t instant_bytes, s
     if (Pattern(header.identity, header.position).names(block)) return lead;
   }
   return std::nullopt;
+}
+
+// As much of a block's header as some channels hold.
+struct PartialHeader {
+  std::array<std::uint8_t, kHeaderBytes> bytes{};
+  std::bitset<kHeaderBytes> seen;
+};
+
+// `part` is one block's sound, but for its first `skipped` samples.
+bool matches_mapped(const Pattern& pattern, const MappedSound& sound, std::size_t skipped, Bytes part,
+                    PartialHeader& header) {
+  const std::size_t depth = sound.level.sample_bytes;
+  const std::size_t kept = std::min(sound.flow.sample_bytes, sound.level.sample_bytes);
+  for (std::size_t instant = skipped; !part.empty(); ++instant) {
+    for (const int origin : std::span(sound.origins).first(sound.level.channels)) {
+      const Bytes sample = std::exchange(part, part.subspan(depth)).first(depth);
+      if (origin == MappedSound::kReplaced) continue;
+      const std::size_t offset = (instant * sound.flow.channels + origin) * sound.flow.sample_bytes;
+      if (!pattern.matches_untimed(offset, sample.first(kept)) || (kept < depth && sample.back() != 0))
+        return false;
+      for (std::size_t at = offset; at < std::min(offset + kept, kHeaderBytes); ++at) {
+        header.bytes[at] = sample[at - offset];
+        header.seen[at] = true;
+      }
+    }
+  }
+  return true;
 }
 
 // The user words of one ancillary packet, if its header, parity bits, checksum and padding are right.
@@ -195,6 +224,28 @@ std::optional<Reading> SampleDecoder::decode(Bytes bytes, std::size_t instant_by
   reading.captured -= duration(*lead);
   reading.captured_by_end = header_of(bytes.data() + at - block_bytes).captured -
                             duration(block.position - kBlockSamples - reading.position);
+  return reading;
+}
+
+std::optional<Reading> decode_mapped(Bytes bytes, const MappedSound& sound, std::uint32_t identity,
+                                     std::int64_t first_sample) {
+  Reading reading{identity, first_sample};
+  const std::size_t instant_bytes = sound.level.instant_bytes();
+  for (std::int64_t sample = first_sample; !bytes.empty();) {
+    const std::int64_t skipped = sample % kBlockSamples;
+    const Bytes part = bytes.first(std::min(bytes.size(), (kBlockSamples - skipped) * instant_bytes));
+    const Pattern pattern(identity, sample - skipped);
+    PartialHeader header;
+    if (!matches_mapped(pattern, sound, skipped, part, header)) return std::nullopt;
+    if ((header.seen >> kTimeOffset).count() == kHeaderBytes - kTimeOffset) {
+      if (!pattern.vouches_for_time(header.bytes.data())) return std::nullopt;
+      const Nanos since_first{static_cast<std::int64_t>(kSampleNanos * (sample - skipped - first_sample))};
+      reading.captured_by_end = header_of(header.bytes.data()).captured - since_first;
+      if (reading.captured == TrueTime{}) reading.captured = reading.captured_by_end;
+    }
+    bytes = bytes.subspan(part.size());
+    sample += kBlockSamples - skipped;
+  }
   return reading;
 }
 

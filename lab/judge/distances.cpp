@@ -74,7 +74,7 @@ const std::vector<ProcessId>& ClockWays::roots() const {
 bool ClockWays::passes(std::span<const FlowId> route, ProcessId process) const {
   std::set<ProcessId> sources;
   for (const FlowId flow : route) {
-    if (flow < plant_.flows.size()) sources.insert(plant_.flows[flow].node);
+    if (plant_.has_flow(flow)) sources.insert(plant_.flows[flow].node);
   }
   const std::vector<int>& onward = costs_from(process);
   const auto lies_beyond = [&](const Port& port) {

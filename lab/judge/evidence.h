@@ -81,6 +81,13 @@ struct Exchange {
 // By process, the times at which it had work and was kept from it: by weather, a lack of CPUs or the host.
 using HoldUps = std::map<ProcessId, std::vector<Window>>;
 
+// Weather held a link to this rate. On a shared line it is the link's equal part.
+struct RateLimit {
+  LinkId link = 0;
+  Window window;
+  double bits_per_s = 0;
+};
+
 // An injected fault, reduced to what it may excuse and what it must lead to.
 struct FaultNote {
   enum class Kind : std::uint8_t {

@@ -67,9 +67,7 @@ bool Excuses::cover(TrueTime due) const {
   if (recovering(destination_.node, due) || clock_jumped(destination_.node, due)) return true;
   if (run_.flaw != Flaw::marked) return run_.flaw == Flaw::late && late_by_payload(due);
 
-  const auto troubled = [&](FlowId flow) {
-    return flow < hearing_.plant.flows.size() && cover_flow(flow, due);
-  };
+  const auto troubled = [&](FlowId flow) { return hearing_.plant.has_flow(flow) && cover_flow(flow, due); };
   for (std::size_t level = 0; level < route_.size(); ++level) {
     if (run_.plays(level) || troubled(route_[level])) continue;
     // Trouble with any flow of the route also holds up the word that its clock was confirmed.
@@ -184,7 +182,7 @@ std::vector<Excuses::ClockError> Excuses::source_errors(TrueTime due) const {
   for (const FaultNote& fault : faults_.all()) {
     if (!overlaps(fault, lately(due, kLongestRecovery))) continue;
     for (const FlowId flow : route_) {
-      if (flow >= hearing_.plant.flows.size()) continue;
+      if (!hearing_.plant.has_flow(flow)) continue;
       const ProcessId node = hearing_.plant.flows[flow].node;
       if (fault.kind == Kind::clock && aims_at(fault, node)) errors.push_back({fault.from, fault.amount});
       const auto start = fault.amount >= kLargestSlew ? start_behind(fault, node, due) : std::nullopt;
@@ -316,7 +314,7 @@ bool Excuses::is_sound(Plane plane, TrueTime due) const {
            overlaps(fault, lately(due, kLongestRecovery)) &&
            (std::ranges::any_of(fault.links, has_link) || std::ranges::any_of(fault.processes, has_process));
   };
-  const auto fails = [&](FlowId flow) { return flow < plant.flows.size() && plane_fails(flow, plane, due); };
+  const auto fails = [&](FlowId flow) { return plant.has_flow(flow) && plane_fails(flow, plane, due); };
   return destination_.planes.has(plane) && std::ranges::none_of(faults_.all(), touches) &&
          std::ranges::none_of(route_, fails);
 }
@@ -357,7 +355,7 @@ bool Excuses::cover_flow(FlowId flow, TrueTime due) const {
   const ProcessId node = hearing_.plant.flows[flow].node;
   const bool absent = std::ranges::any_of(faults_.all(), [&](const FaultNote& fault) {
     return fault.kind == Kind::essence && overlaps(fault, lately(due, kSignalRecovery)) &&
-           std::ranges::count(fault.flows, flow) > 0;
+           uses_flow(fault.flows, flow);
   });
   return absent || recovering(node, due) || clock_jumped(node, due) ||
          std::ranges::all_of(kPlanes, [&](Plane plane) {
@@ -416,7 +414,7 @@ bool Excuses::cut_to_within(FlowId flow, Nanos span, TrueTime due) const {
   for (const FrameSpan& run : tape_.from(due - span - tape_.grid().period())) {
     if (run.frame >= run_.frame) break;
     if (!run.route_known) continue;
-    if (std::ranges::count(tape_.route(run), flow) == 0) {
+    if (!uses_flow(tape_.route(run), flow)) {
       played_another = true;
     } else if (played_another) {
       return true;

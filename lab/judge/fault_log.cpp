@@ -106,8 +106,8 @@ std::vector<bool> FaultLog::reached_from(ProcessId node, Window window, Through 
   return reached;
 }
 
-bool FaultLog::may_hold_up(ProcessId node, Window window) const {
-  if (!any(window)) return false;
+std::ptrdiff_t FaultLog::replicas_kept_from(ProcessId node, Window window) const {
+  if (!any(window)) return 0;
   const auto is_hit = [&](ProcessId process) {
     return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
       return overlaps(fault, window) &&
@@ -116,7 +116,20 @@ bool FaultLog::may_hold_up(ProcessId node, Window window) const {
   };
   const std::vector<bool> reached = reached_from(node, window, Through::routers);
   const auto is_troubled = [&](ProcessId replica) { return is_hit(replica) || !reached[replica]; };
-  return is_hit(node) || std::ranges::any_of(plant_.replicas, is_troubled);
+  return is_hit(node) ? std::ssize(plant_.replicas) : std::ranges::count_if(plant_.replicas, is_troubled);
+}
+
+bool FaultLog::may_hold_up(ProcessId node, Window window) const {
+  return replicas_kept_from(node, window) > 0;
+}
+
+bool FaultLog::may_cut_off(ProcessId node, Window window) const {
+  Nanos write{0};  // that began as a disk's slowness ended
+  for (const FaultNote& fault : faults_) {
+    if (fault.kind == Kind::disk && overlaps(fault, {window.from - fault.amount, window.until}))
+      write = std::max(write, fault.amount);
+  }
+  return 2 * replicas_kept_from(node, {window.from - write, window.until}) > std::ssize(plant_.replicas);
 }
 
 bool FaultLog::spare_all_but(ProcessId node, Window window) const {
@@ -134,16 +147,15 @@ bool FaultLog::spare_all_but(ProcessId node, Window window) const {
 bool FaultLog::may_delay_take(ProcessId node, std::span<const FlowId> flows, Window window) const {
   const Paths& paths = intact_paths({window.until, window.until});
   const auto is_troubled = [&](FlowId flow) {
-    if (flow >= plant_.flows.size()) return false;
+    if (!plant_.has_flow(flow)) return false;
     const ProcessId source = plant_.flows[flow].node;
     return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
       const auto is_touched = [&](const Port& port) { return touches(fault, port.link); };
       const auto lies_on = [&](Plane plane) {
         return std::ranges::any_of(paths.path(node, flow, plane), is_touched);
       };
-      return overlaps(fault, window) &&
-             (aims_at(fault, source) || std::ranges::count(fault.flows, flow) > 0 ||
-              std::ranges::any_of(kPlanes, lies_on));
+      return overlaps(fault, window) && (aims_at(fault, source) || uses_flow(fault.flows, flow) ||
+                                         std::ranges::any_of(kPlanes, lies_on));
     });
   };
   return may_hold_up(node, window) || std::ranges::any_of(flows, is_troubled);

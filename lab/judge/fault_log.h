@@ -34,6 +34,10 @@ class FaultLog {
   // When the plant may have been starved, and may rightly have shed. In order, and apart.
   std::vector<Window> full_cpus;
 
+  // When weather took CPU time from each process. It founds a refusal that names that process, and no more.
+  HoldUps starvation;
+  std::vector<RateLimit> rate_limits;  // likewise, for one that names the link
+
   // Each process's are in order, and apart.
   HoldUps hold_ups;
 
@@ -68,6 +72,9 @@ class FaultLog {
   // Whether faults may have kept an entry from the node: by hitting it, a replica or its way to one.
   bool may_hold_up(ProcessId node, Window window) const;
 
+  // The same, but that trouble with fewer than half of the replicas does not count.
+  bool may_cut_off(ProcessId node, Window window) const;
+
   // Whether nothing was wrong then, but that the node was partitioned from some or all of the rest.
   bool spare_all_but(ProcessId node, Window window) const;
 
@@ -97,6 +104,7 @@ class FaultLog {
 
  private:
   bool spoils(LinkId link, Window window, Through through) const;
+  std::ptrdiff_t replicas_kept_from(ProcessId node, Window window) const;
   std::vector<ProcessId> replicas_in(Changes changes) const;
   bool separated(ProcessId a, ProcessId b, Window window) const;
 

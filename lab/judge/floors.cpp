@@ -59,7 +59,7 @@ Nanos Floors::of(const Salvo& salvo) {
     const ProcessId node = plant_.destinations[*take.destination].node;
     floor = std::max(floor, by_the_log(salvo.sent_from, leader, node));
     for (const FlowId flow : take.flows) {
-      if (flow >= plant_.flows.size()) continue;
+      if (!plant_.has_flow(flow)) continue;
       if (!hops.contains(flow)) hops[flow] = holders(flow, salvo.due);
       Nanos nearest = Nanos::max();
       for (const ProcessId hop : hops[flow])

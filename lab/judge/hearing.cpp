@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plant/channel_map.h"
 #include "plant/describe.h"
 
 namespace fabric::lab {
@@ -38,12 +39,12 @@ void Hearing::accuse_on_record(const Take& take, TrueTime by, std::string_view p
 
 bool Hearing::is_away_from_slow_nodes(const Destination& destination, std::span<const FlowId> flows) const {
   return !options.slow_nodes.contains(destination.node) && std::ranges::none_of(flows, [&](FlowId flow) {
-    return flow < plant.flows.size() && options.slow_nodes.contains(plant.flows[flow].node);
+    return plant.has_flow(flow) && options.slow_nodes.contains(plant.flows[flow].node);
   });
 }
 
 std::string Hearing::describe(FlowId flow) const {
-  return flow < plant.flows.size() ? describe_flow(plant, flow) : "nothing";
+  return plant.has_flow(flow) ? describe_flow(plant, flow) + channels_suffix(flow) : "nothing";
 }
 
 Standing standing_of(const Take& take, const Tape& tape, std::span<Take* const> timeline) {

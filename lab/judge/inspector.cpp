@@ -27,7 +27,9 @@ struct Range {
   bool empty() const { return low > high; }
 };
 
-bool is_blank(const Format& format, Bytes bytes) {
+bool is_blank(const Level& level, Bytes bytes) {
+  const Format& format = level.format;
+  if (format.compressed()) return std::ranges::equal(bytes, level.black_frame);
   static constexpr std::uint8_t kBlack8[] = {0x80, 0x10, 0x80, 0x10};
   static constexpr std::uint8_t kBlack10[] = {0x80, 0x04, 0x08, 0x00, 0x40};
   static constexpr std::uint8_t kSilence[] = {0};
@@ -39,9 +41,47 @@ bool is_blank(const Format& format, Bytes bytes) {
          std::memcmp(bytes.data(), bytes.data() + unit.size(), bytes.size() - unit.size()) == 0;
 }
 
+bool is_silent_but_for(std::uint64_t channels, const Format& format, Bytes bytes) {
+  for (std::size_t at = 0; at < bytes.size(); ++at) {
+    if (bytes[at] != 0 && (channels >> at / format.sample_bytes % format.channels & 1U) == 0) return false;
+  }
+  return true;
+}
+
+SlotLevel label_in(Bytes slot, std::size_t level) {
+  SlotLevel label{};
+  std::memcpy(&label, slot.data() + sizeof(SlotHeader) + level * sizeof label, sizeof label);
+  return label;
+}
+
+std::optional<ChannelRange> labelled_channels(const SlotLevel& label) {
+  if (label.first_channel == 0) return std::nullopt;
+  const auto from_zero = [](unsigned channel) {
+    return static_cast<std::uint8_t>((channel - 1) % kMaxChannels);
+  };
+  return ChannelRange{from_zero(label.first_channel), from_zero(label.last_channel)};
+}
+
+// By the manual's rules, and not by playout's code.
+std::optional<MappedSound> map_of(const Format& flow, const Level& level, std::optional<ChannelRange> named,
+                                  std::uint64_t replaced) {
+  if (!named && level.pick && level.pick->highest() < flow.channels) named = level.pick;
+  if (flow.essence != Essence::audio || (!named && flow.channels != level.format.channels))
+    return std::nullopt;
+  MappedSound sound{flow, level.format};
+  const int step = named ? std::clamp(named->last - named->first, -1, 1) : 1;
+  int origin = named ? named->first : 0;
+  for (std::size_t channel = 0; channel < level.format.channels; ++channel, origin += step) {
+    if (origin < 0 || std::cmp_greater_equal(origin, flow.channels)) return std::nullopt;
+    sound.origins[channel] = (replaced >> channel & 1U) != 0 ? MappedSound::kReplaced : origin;
+  }
+  return sound;
+}
+
 }  // namespace
 
 struct Inspector::Frame : Finding {
+  Nanos ends{0};  // its capture, in nominal time
   std::int64_t first_sample = 0;
   std::size_t samples = 0;
   Range starts;  // when each level says that the frame's capture began
@@ -49,6 +89,7 @@ struct Inspector::Frame : Finding {
   std::size_t decoded_levels = 0;
   std::optional<ProcessId> clock;  // of the levels that play
   bool several_clocks = false;
+  double allowed_ns = kSampleNanos;  // between levels from several clocks
 
   void add_clock(ProcessId node) { several_clocks |= std::exchange(clock, node).value_or(node) != node; }
   void blame(Flaw found) { flaw = flaw == Flaw::none ? found : std::min(flaw, found); }
@@ -57,53 +98,100 @@ struct Inspector::Frame : Finding {
 bool on_one_clock(const Plant& plant, std::span<const FlowId> route) {
   std::optional<ProcessId> clock;
   for (const FlowId flow : route) {
-    if (flow >= plant.flows.size()) continue;
+    if (!plant.has_flow(flow)) continue;
     if (clock.value_or(plant.flows[flow].node) != plant.flows[flow].node) return false;
     clock = plant.flows[flow].node;
   }
   return true;
 }
 
-Inspector::Inspector(const Plant& plant, const Destination& destination, std::atomic<Nanos>& true_lead)
+Inspector::Inspector(const Plant& plant, const Destination& destination, Grid grid,
+                     std::atomic<Nanos>& true_lead)
     : plant_(plant),
       destination_(destination),
-      grid_(grid_of(destination)),
+      grid_(std::move(grid)),
       true_lead_(&true_lead),
       route_(destination.levels.size(), kUnknownFlow) {
   for (const Level& level : destination.levels) {
     const Format& format = level.format;
     const std::size_t unit =
         format.essence == Essence::video ? format.max_frame_bytes() : format.instant_bytes();
-    levels_.push_back({format.essence, static_cast<std::uint32_t>(unit)});
+    levels_.push_back({format.essence, static_cast<std::uint32_t>(unit), format.compressed()});
+    levels_.back().picks = level.pick.has_value();
+    has_inserts_ |= level.into.has_value();
   }
 }
 
-Finding Inspector::inspect(Bytes slot, Sighting sighting) {
+Finding Inspector::inspect(Bytes slot, Sighting sighting, std::span<const Bytes> holders) {
   SlotHeader header{};
   std::memcpy(&header, slot.data(), sizeof header);
   Frame frame{{.frame = std::clamp<std::int64_t>(header.frame, 0, kLastFrame), .seen = sighting.seen}};
   frame.first_sample = grid_.first_sample(frame.frame);
   frame.samples = grid_.first_sample(frame.frame + 1) - frame.first_sample;
-  if (header.due_ns != grid_.due(frame.frame).count()) frame.blame(Flaw::mislabelled);
+  // The node may hear of a change of link offset before the judge does. So the frame is held to the time that
+  // it states, and settle_offsets holds that to the changes.
+  frame.ends = grid_.start(frame.frame + 1);
+  Nanos due{header.due_ns};
+  if (due < frame.ends || due > frame.ends + kLongestOffset) {
+    frame.blame(Flaw::mislabelled);
+    due = grid_.due(frame.frame);
+  }
+  frame.offset = due - frame.ends;
+  const auto alignment = static_cast<Alignment>(header.alignment);
+  if (alignment == Alignment::bounded) frame.allowed_ns = header.within_ns;
+  if (alignment == Alignment::bounded ? destination_.tolerance < std::max(Nanos{header.within_ns}, 1ns)
+                                      : alignment == Alignment::proven && destination_.tolerance > 0ns)
+    frame.blame(Flaw::mislabelled);
+  if (has_inserts_) inspect_inserts(frame, slot);
 
   for (std::size_t level = 0; level < route_.size(); ++level) {
-    SlotLevel label{};
-    std::memcpy(&label, slot.data() + sizeof header + level * sizeof label, sizeof label);
+    const SlotLevel label = label_in(slot, level);
     const LevelState& state = levels_[level];
-    const std::size_t whole = state.essence == Essence::video   ? state.unit_bytes
+    const std::size_t whole = state.compressed                  ? std::min(label.size, state.unit_bytes)
+                              : state.essence == Essence::video ? state.unit_bytes
                               : state.essence == Essence::audio ? frame.samples * state.unit_bytes
                                                                 : label.size;
-    if (std::size_t{label.offset} + label.size > slot.size() || label.size != whole) {
+    const Bytes holder = holders.empty() ? slot : holders[level];
+    const std::size_t offset = label_in(holder, level).offset;
+    if (offset + label.size > holder.size() || label.size != whole) {
       frame.blame(state.essence == Essence::audio ? Flaw::slipped : Flaw::corrupt);
       route_[level] = labelled_flow(level, label);
     } else if (label.mark != 0) {
-      inspect_marked(frame, level, label, slot.subspan(label.offset, label.size));
+      inspect_marked(frame, level, label, holder.subspan(offset, label.size));
     } else {
-      inspect_playing(frame, level, label, slot.subspan(label.offset, label.size));
+      inspect_playing(frame, level, label, holder.subspan(offset, label.size));
     }
   }
   judge_timing(frame, sighting);
   return frame;
+}
+
+// An insert is judged as any level is. While it is routed, the level that it goes into must hold the same.
+void Inspector::inspect_inserts(Frame& frame, Bytes slot) {
+  for (LevelState& level : levels_) level.replaced = 0;
+  const auto sound_of = [&](std::size_t level) {
+    const SlotLevel label = label_in(slot, level);
+    const bool whole = std::size_t{label.offset} + label.size <= slot.size() &&
+                       label.size == frame.samples * levels_[level].unit_bytes;
+    return whole ? slot.subspan(label.offset, label.size) : Bytes();
+  };
+  for (std::size_t level = 0; level < levels_.size(); ++level) {
+    const std::optional<Insert>& into = destination_.levels[level].into;
+    if (!into || label_in(slot, level).source == kNoSource) continue;
+    for (unsigned channel = into->channels.first; channel <= into->channels.last; ++channel)
+      levels_[into->level].replaced |= std::uint64_t{1} << channel;
+    const Bytes own = sound_of(level);
+    const Bytes output = sound_of(into->level);
+    if (own.empty() || output.empty()) continue;  // it is blamed for its size
+    const std::size_t width = levels_[level].unit_bytes;
+    const std::size_t first =
+        std::size_t{into->channels.first} * destination_.levels[level].format.sample_bytes;
+    for (std::size_t sample = 0; sample < frame.samples; ++sample) {
+      if (std::memcmp(&own[sample * width], &output[sample * levels_[into->level].unit_bytes + first],
+                      width) != 0)
+        frame.blame(Flaw::corrupt);
+    }
+  }
 }
 
 // Marked frames come by the million just when the CPUs are short, so the last answer is kept.
@@ -111,14 +199,16 @@ FlowId Inspector::labelled_flow(std::size_t level, const SlotLevel& label) {
   if (label.source >= plant_.sources.size()) return kUnknownFlow;
   auto& [source, flow] = levels_[level].labelled;
   if (std::exchange(source, label.source) != label.source)
-    flow = flow_on_level(plant_, source, destination_.levels[level].name);
-  return flow;
+    flow = flow_for_level(plant_, source, destination_.levels[level].name);
+  return with_channels(flow, labelled_channels(label));
 }
 
 void Inspector::inspect_marked(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes) {
   const auto mark = static_cast<Mark>(label.mark);
-  if (!is_blank(destination_.levels[level].format, bytes) || mark > kLastMark)
-    return frame.blame(Flaw::corrupt);
+  const Level& spec = destination_.levels[level];
+  const std::uint64_t replaced = levels_[level].replaced;
+  const bool blank = replaced != 0 ? is_silent_but_for(replaced, spec.format, bytes) : is_blank(spec, bytes);
+  if (!blank || mark > kLastMark) return frame.blame(Flaw::corrupt);
   route_[level] = mark == Mark::unrouted ? kNoFlow : labelled_flow(level, label);
   if (mark == Mark::unrouted) return;
   frame.blame(Flaw::marked);
@@ -129,9 +219,31 @@ void Inspector::inspect_marked(Frame& frame, std::size_t level, const SlotLevel&
 
 std::optional<Reading> Inspector::decode(const Frame& frame, std::size_t level, Bytes bytes) {
   LevelState& state = levels_[level];
+  if (state.compressed) return decode_coded(bytes, destination_.levels[level].format);
   if (state.essence == Essence::video) return decode_picture(bytes);
   if (state.essence == Essence::data) return decode_data(bytes, grid_.whole_rate(), frame.frame, frame.seen);
   return state.samples.decode(bytes, state.unit_bytes, frame.first_sample);
+}
+
+bool Inspector::is_mapped(std::size_t level, const SlotLevel& label) const {
+  return label.first_channel != 0 || levels_[level].picks || levels_[level].replaced != 0;
+}
+
+// The label says whose channels these are, and every byte must bear it out.
+std::optional<Reading> Inspector::decode_map(const Frame& frame, std::size_t level, const SlotLevel& label,
+                                             Bytes bytes) const {
+  if (levels_[level].essence != Essence::audio || label.source >= plant_.sources.size()) return std::nullopt;
+  const std::vector<FlowId>& flows = plant_.sources[label.source].flows;
+  for (std::uint32_t place = 0; place < flows.size(); ++place) {
+    const auto sound = map_of(plant_.flows[flows[place]].format, destination_.levels[level],
+                              labelled_channels(label), levels_[level].replaced);
+    // Sound that is passed on as it came gets no second reading, since this one may skip a capture time.
+    if (!sound || (!is_mapped(level, label) && sound->flow.sample_bytes == sound->level.sample_bytes))
+      continue;
+    if (auto reading = decode_mapped(bytes, *sound, label.source << 8 | place, frame.first_sample))
+      return reading;
+  }
+  return std::nullopt;
 }
 
 bool Inspector::recognise(LevelState& level, std::uint32_t identity) const {
@@ -146,20 +258,22 @@ bool Inspector::recognise(LevelState& level, std::uint32_t identity) const {
 }
 
 void Inspector::inspect_playing(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes) {
-  const auto reading = decode(frame, level, bytes);
   LevelState& state = levels_[level];
+  auto reading = is_mapped(level, label) ? std::nullopt : decode(frame, level, bytes);
+  if (!reading) reading = decode_map(frame, level, label, bytes);
   if (!reading || !recognise(state, reading->identity)) {
     route_[level] = labelled_flow(level, label);
-    const bool foreign = route_[level] < plant_.flows.size() && plant_.flows[route_[level]].input;
+    const bool foreign = plant_.has_flow(route_[level]) && plant_.flows[route_[level]].input;
     foreign ? frame.add_clock(plant_.flows[route_[level]].node) : frame.blame(Flaw::corrupt);
     return;
   }
-  route_[level] = state.flow;
+  route_[level] = with_channels(state.flow, labelled_channels(label));
   frame.add_clock(state.clock);
   if (label.source != reading->identity >> 8) frame.blame(Flaw::mislabelled);
 
   const bool audio = state.essence == Essence::audio;
   if (reading->position != (audio ? frame.first_sample : frame.frame)) frame.blame(Flaw::slipped);
+  if (audio && reading->captured == TrueTime{}) return;  // its channels do not carry the time
   const Nanos phase{audio ? static_cast<std::int64_t>(grid_.sample_phase_ns(frame.frame)) : 0};
   frame.starts.add(reading->captured - phase);
   frame.all.add(reading->captured - phase);
@@ -173,11 +287,12 @@ void Inspector::judge_timing(Frame& frame, Sighting sighting) {
     frame.parts = static_cast<double>((frame.all.high - frame.all.low).count()) > kSampleNanos;
     const Range& range = frame.several_clocks ? frame.all : frame.starts;
     frame.skew = range.high - range.low;
-    if (static_cast<double>(frame.skew.count()) > kSampleNanos) frame.blame(Flaw::misaligned);
+    if (static_cast<double>(frame.skew.count()) > (frame.several_clocks ? frame.allowed_ns : kSampleNanos))
+      frame.blame(Flaw::misaligned);
   }
 
   Nanos lead = true_lead_->load(std::memory_order_relaxed);
-  const auto due_by = [&](Nanos some_lead) { return TrueTime{grid_.due(frame.frame) + some_lead}; };
+  const auto due_by = [&](Nanos some_lead) { return TrueTime{frame.ends + frame.offset + some_lead}; };
   Nanos decoded = lead;
   if (!frame.starts.empty() && (frame.flaw == Flaw::none || frame.flaw == Flaw::marked)) {
     decoded = frame.starts.low.time_since_epoch() - grid_.start(frame.frame);

@@ -23,10 +23,11 @@ bool on_one_clock(const Plant& plant, std::span<const FlowId> route);
 class Inspector {
  public:
   // `true_lead` is how far true time is ahead of plant time, as last decoded at any destination.
-  Inspector(const Plant& plant, const Destination& destination, std::atomic<Nanos>& true_lead);
+  Inspector(const Plant& plant, const Destination& destination, Grid grid, std::atomic<Nanos>& true_lead);
 
   // The slot may be overwritten meanwhile: that gives a wrong finding, but no read outside it.
-  Finding inspect(Bytes slot, Sighting sighting);
+  // `holders` has, by level, the slot with its bytes, if any is not in this one.
+  Finding inspect(Bytes slot, Sighting sighting, std::span<const Bytes> holders = {});
 
   // The flows in the frame last inspected.
   std::span<const FlowId> route() const { return {route_.data(), route_.size()}; }
@@ -38,11 +39,14 @@ class Inspector {
   struct LevelState {
     Essence essence = Essence::video;
     std::uint32_t unit_bytes = 0;  // of a picture, or of one instant of audio
+    bool compressed = false;
     std::uint32_t identity = ~0U;  // the last that was decoded, and the next two are what it means
     FlowId flow = kUnknownFlow;
     ProcessId clock = 0;
     std::pair<SourceId, FlowId> labelled{~0U, kUnknownFlow};
     SampleDecoder samples;
+    bool picks = false;          // by the plant file
+    std::uint64_t replaced = 0;  // its channels that inserts cover in this frame
   };
   template <class T>
   using ByLevel = boost::container::small_vector<T, 3>;
@@ -51,6 +55,10 @@ class Inspector {
   void inspect_marked(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes);
   void inspect_playing(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes);
   std::optional<Reading> decode(const Frame& frame, std::size_t level, Bytes bytes);
+  bool is_mapped(std::size_t level, const SlotLevel& label) const;
+  std::optional<Reading> decode_map(const Frame& frame, std::size_t level, const SlotLevel& label,
+                                    Bytes bytes) const;
+  void inspect_inserts(Frame& frame, Bytes slot);
   FlowId labelled_flow(std::size_t level, const SlotLevel& label);
   void judge_timing(Frame& frame, Sighting sighting);
 
@@ -58,6 +66,7 @@ class Inspector {
   const Destination& destination_;
   Grid grid_;
   std::atomic<Nanos>* true_lead_;
+  bool has_inserts_ = false;
   ByLevel<FlowId> route_;
   ByLevel<LevelState> levels_;
 };

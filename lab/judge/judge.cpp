@@ -45,7 +45,7 @@ struct Judge::State {
         options(options),
         tapes(plant.destinations.begin(), plant.destinations.end()),
         rings(plant.processes.size()),
-        ledger(plant),
+        ledger(plant, tapes),
         faults(plant) {
     for (DestinationId id = plant.edition.first.destinations; id < plant.destinations.size(); ++id) {
       added[id] = std::make_unique<RingReader>(plant, plant.destinations[id].node, 1, tapes, true_lead);
@@ -274,6 +274,16 @@ void Judge::note_hold_ups(HoldUps hold_ups) {
   state_->faults.hold_ups = std::move(hold_ups);
 }
 
+void Judge::note_starvation(HoldUps starvation) {
+  const std::lock_guard held(state_->mutex);
+  state_->faults.starvation = std::move(starvation);
+}
+
+void Judge::note_rate_limits(std::vector<RateLimit> limits) {
+  const std::lock_guard held(state_->mutex);
+  state_->faults.rate_limits = std::move(limits);
+}
+
 void Judge::note_full_cpus(Window window) {
   const std::lock_guard held(state_->mutex);
   add_window(state_->faults.full_cpus, window);
@@ -312,6 +322,11 @@ Verdict Judge::finish(TrueTime now) {
   State& state = *state_;
   state.stop_reading();
   const std::lock_guard held(state.mutex);
+  std::vector<KeptOffsets> kept;
+  kept.reserve(state.tapes.size());
+  for (DestinationId id = 0; id < state.tapes.size(); ++id)
+    kept.push_back(settle_offsets(state.tapes[id], state.plant.destinations[id].node, state.faults));
+  state.ledger.close(std::move(kept));
   for (Tape& tape : state.tapes) tape.close(now - 100ms);
 
   const Window measured{std::min(state.measured.from, now), std::min(state.measured.until, now)};

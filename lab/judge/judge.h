@@ -55,6 +55,8 @@ class Judge {
   void note(const FaultNote& fault);
   void note_host_stalls(std::vector<Window> stalls);  // in order, and apart
   void note_hold_ups(HoldUps hold_ups);
+  void note_starvation(HoldUps starvation);
+  void note_rate_limits(std::vector<RateLimit> limits);
   void note_full_cpus(Window window);
 
   // The salvos to look up now with GET /api/v1/salvos/ID: those with no known outcome, or not seen to cut

@@ -7,6 +7,7 @@
 
 #include "lab/judge/grid.h"
 #include "lab/judge/reading.h"
+#include "plant/channel_map.h"
 #include "plant/describe.h"
 
 namespace fabric::lab {
@@ -27,6 +28,9 @@ FlowId flow_of(const Plant& plant, const json::value& name, std::string_view lev
     const FlowId same = flow_on_level(plant, *source, level);
     return same == kNoFlow && level.starts_with("audio") ? flow_on_level(plant, *source, "audio") : same;
   }
+  std::string_view whole = text(name);
+  if (const auto channels = strip_channels(whole))
+    return with_channels(flow_of(plant, json::value(whole), level), channels);
   const std::size_t colon = text(name).rfind(':');
   const auto source = plant.source_ids.find(std::string(text(name).substr(0, colon)));
   return source == plant.source_ids.end()
@@ -129,6 +133,11 @@ void Ledger::record(const Exchange& exchange, const json::value& reply) {
 void Ledger::record_other_change(const Exchange& exchange, const json::value& reply) {
   if (exchange.target.starts_with("/api/v1/admin/plant") && field(reply, "outcome") != "rejected")
     editions_asked.push_back(exchange.due);
+  if (field(reply, "outcome") == "accepted" && field(reply, "dry_run") != true) {
+    for (const json::value& row : items(field(reply, "link_offsets"))) record_offset(exchange, row);
+  }
+  if (exchange.target.starts_with("/api/v1/admin/recover") && field(reply, "outcome") == "accepted")
+    recoveries.push_back(exchange.answered);
   if (exchange.target == "/api/v1/acknowledge") record_acknowledgement(exchange, reply);
   for (const json::value& route : items(field(reply, "routes"))) record_stoppages(route);
   for (const DestinationId locked : holds.record(exchange, reply)) {
@@ -349,9 +358,15 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
                     field(routes[i], "fired") != true;
     if (rejected || !take.destination) continue;
 
-    const std::int64_t planned = grid_of(plant_.destinations[*take.destination]).first_due_at(instant);
-    const std::int64_t named = number(field(routes[i], "frame")).value_or(planned);
-    salvo.misnamed |= named < planned || (named != planned && field(routes[i], "renamed") != true);
+    const Grid& grid = tapes_[*take.destination].grid();
+    const std::int64_t planned = grid.first_due_at(instant);
+    std::int64_t named = number(field(routes[i], "frame")).value_or(planned);
+    const bool rescheduled = field(routes[i], "renamed") == true;
+    // The answer, or the take's end, may be from before a change of link offset.
+    if (!rescheduled && grid.was_first_due_at(named, instant) &&
+        (exchange.due <= offset_learned_[*take.destination] || state == Take::State::cancelled))
+      named = planned;
+    if (named < planned || (named != planned && !rescheduled)) unexplained_frames_.emplace_back(&take, named);
     name_frame(take, planned);
     name_frame(take, named);
     if (named != planned) take.why_rescheduled = text(field(routes[i], "reason"));
@@ -370,6 +385,7 @@ void Ledger::record_status(const Exchange& exchange, const json::value& reply, b
   for (const json::value& item : items(reply)) {
     const auto id = id_of(destinations ? plant_.destination_ids : plant_.process_ids, field(item, "name"));
     if (!id) continue;
+    if (destinations) record_offset(exchange, item);
     if (!destinations && field(item, "leader") == true) answer.leader = id;
     StatusAnswer::Row& row = answer.rows[*id];
     const std::string_view status = text(field(item, "status"));

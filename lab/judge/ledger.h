@@ -9,6 +9,8 @@
 #include "base/media/mark.h"
 #include "lab/judge/evidence.h"
 #include "lab/judge/holds.h"
+#include "lab/judge/offsets.h"
+#include "lab/judge/tape.h"
 
 namespace fabric::lab {
 
@@ -138,15 +140,17 @@ struct StatusAnswer {
 
 class Ledger {
  public:
-  explicit Ledger(const Plant& plant)
+  Ledger(const Plant& plant, std::span<const Tape> tapes)
       : holds(plant),
         plant_(plant),
+        tapes_(tapes),
         timelines_(plant.destinations.size()),
         put_backs_(plant.destinations.size()),
         acknowledgements_(plant.destinations.size()),
         last_wanted_(plant.destinations.size()) {}
 
   void record(const Exchange& exchange, const boost::json::value& reply);
+  void close(std::vector<KeptOffsets> kept);  // once all is recorded
 
   std::deque<Salvo> salvos;
   std::vector<StatusAnswer> destination_answers;
@@ -154,8 +158,10 @@ class Ledger {
   std::vector<Refused> refusals;
   std::vector<AsRun> as_run;
   Holds holds;
-  std::vector<Window> changes;           // when each request that was no read was under way
-  std::vector<TrueTime> editions_asked;  // when each change to the plant was asked for
+  std::vector<KeptOffsets> kept_offsets;  // by destination
+  std::vector<Window> changes;            // when each request that was no read was under way
+  std::vector<TrueTime> editions_asked;   // when each change to the plant was asked for
+  std::vector<TrueTime> recoveries;       // when each forced one was accepted
 
   Salvo* find(const std::string& id) const { return by_id_.contains(id) ? by_id_.at(id) : nullptr; }
   std::span<Take* const> takes_for(DestinationId destination) const { return timelines_[destination]; }
@@ -193,10 +199,15 @@ class Ledger {
   void keep_refusals(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
   void add_takes(Salvo& salvo, const boost::json::value& routes);
   void apply(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
+  void record_offset(const Exchange& exchange, const boost::json::value& row);
   void record_status(const Exchange& exchange, const boost::json::value& reply, bool destinations);
   std::uint32_t keep_wanted(DestinationId destination, const boost::json::value& wanted);
 
   const Plant& plant_;
+  std::span<const Tape> tapes_;                       // for their grids
+  std::map<DestinationId, TrueTime> offset_learned_;  // its latest change
+  // Frames that are misnamed, unless a change of link offset that the judge has yet to hear of gives them.
+  std::vector<std::pair<Take*, std::int64_t>> unexplained_frames_;
   std::unordered_map<std::string, Salvo*> by_id_;
   std::vector<std::vector<Take*>> timelines_;
   std::vector<std::vector<std::int64_t>> put_backs_;

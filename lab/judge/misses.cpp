@@ -82,7 +82,7 @@ class Miss {
       const Tape& tape = hearing_.tapes[id];
       return std::ranges::any_of(tape.runs(), [&](const FrameSpan& run) {
         return run.route_known && run.due < asked && run.last_due > asked - kMending &&
-               std::ranges::count(tape.route(run), flow) > 0;
+               uses_flow(tape.route(run), flow);
       });
     };
     return any_fault([&](const FaultNote& fault) {
@@ -94,9 +94,9 @@ class Miss {
   }
 
   bool is_held_up(FlowId flow) const {
-    if (flow >= plant_.flows.size()) return false;
+    if (!plant_.has_flow(flow)) return false;
     const auto at_its_source = [&](const FaultNote& fault) {
-      return std::ranges::count(fault.flows, flow) > 0 ||
+      return uses_flow(fault.flows, flow) ||
              (aims_at(fault, plant_.flows[flow].node) && stops_or_jumps(fault));
     };
     const Paths& paths = hearing_.faults.intact_paths({window_.until, window_.until});

@@ -25,7 +25,7 @@ bool straddles_frames(const Format& format, Rate rate) {
 // Nothing if the plane does not bring the flow.
 std::optional<Nanos> need_in(Plane plane, const Plant& plant, const Paths& paths,
                              const Destination& destination, std::span<const FlowId> route, FlowId flow) {
-  if (flow >= plant.flows.size() || !destination.planes.has(plane)) return std::nullopt;
+  if (!plant.has_flow(flow) || !destination.planes.has(plane)) return std::nullopt;
   const Flow& spec = plant.flows[flow];
   const std::vector<Port> path = paths.path(destination.node, flow, plane);
   if (path.empty() && spec.node != destination.node) return std::nullopt;
@@ -45,7 +45,7 @@ Nanos wait_for_confirmation(const Plant& plant, std::span<const FlowId> route, F
   bool has_audio = false;
   Nanos next_packet = Nanos::max();
   for (const FlowId other : route) {
-    if (other >= plant.flows.size() || plant.flows[other].node != spec.node) continue;
+    if (!plant.has_flow(other) || plant.flows[other].node != spec.node) continue;
     has_audio |= plant.flows[other].format.essence == Essence::audio;
     next_packet = std::min(next_packet, between_packets(plant.flows[other].format));
   }

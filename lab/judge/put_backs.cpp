@@ -8,6 +8,7 @@ namespace fabric::lab {
 namespace {
 
 constexpr Nanos kWaitForNode = 1s;
+constexpr Nanos kWritingAhead = 50ms;
 
 // Whether a cancel was seen to be held up on its way to the cut at the end of `way`, or the node's word on
 // its way back for most of the time that the registry waits for it.
@@ -31,6 +32,11 @@ bool goes_with_another(const Hearing& hearing, const Take& take, TrueTime until)
   });
 }
 
+bool stands(const Take& take, std::size_t level, std::int64_t frame) {
+  return take.state == Take::State::accepted && !take.replaced && take.flows[level] != kLeftAlone &&
+         !take.named.empty() && take.named.back() <= frame;
+}
+
 }  // namespace
 
 bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) const {
@@ -46,7 +52,6 @@ bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) cons
   };
   // So may one whose cancel came too near the cut to stop it, or to know of it. A cancel takes as long as its
   // salvo did, and a node writes ahead. One that was answered before the frame could be written was in time.
-  constexpr Nanos kWritingAhead = 50ms;
   const Salvo& salvo = *take.salvo;
   const Nanos way = std::min(salvo.acknowledged, salvo.due + kReporting) - salvo.due + kWritingAhead;
   const TrueTime answered = salvo.cancel_decided.value_or(TrueTime::max());
@@ -72,23 +77,32 @@ bool PutBacks::may_be_astray(std::size_t level, FlowId flow, std::int64_t frame)
   });
 }
 
+bool PutBacks::is_last(const Take* take, std::size_t level, std::int64_t frame) const {
+  return std::ranges::none_of(timeline_, [&](const Take* later) {
+    return stands(*later, level, frame) && !later->salvo->may_be_cancelled() &&
+           (take == nullptr || take->precedes(*later));
+  });
+}
+
 bool PutBacks::is_rightful(std::size_t level, FlowId flow, std::int64_t frame) const {
-  const auto stands = [&](const Take* take) {
-    return take->state == Take::State::accepted && !take->replaced && take->flows[level] != kLeftAlone &&
-           !take->named.empty() && take->named.back() <= frame;
-  };
-  const auto is_last = [&](const Take* take) {
-    return std::ranges::none_of(timeline_, [&](const Take* later) {
-      return stands(later) && !later->salvo->may_be_cancelled() &&
-             (take == nullptr || take->precedes(*later));
-    });
-  };
   const Route& first = hearing_.plant.destinations[id_].first_route;
-  if (flow == (level < first.size() ? first[level] : kNoFlow) && is_last(nullptr)) return true;
+  if (flow == (level < first.size() ? first[level] : kNoFlow) && is_last(nullptr, level, frame)) return true;
   return std::ranges::any_of(timeline_, [&](const Take* take) {
     const bool unanswered = take->state == Take::State::unknown && take->fired;
-    return take->flows[level] == flow && (stands(take) || unanswered) && is_last(take);
+    return take->flows[level] == flow && (stands(*take, level, frame) || unanswered) &&
+           is_last(take, level, frame);
   });
+}
+
+// A cancel is decided only once the node has confirmed it.
+const Take* PutBacks::still_held(std::size_t level, FlowId flow, std::int64_t frame) const {
+  const TrueTime due = tape_.due(frame);
+  const auto held = std::ranges::find_if(timeline_, [&](const Take* take) {
+    return take->withdrawn() && take->flows[level] == flow && take->fired && *take->fired < frame &&
+           take->salvo->cancel_decided.value_or(TrueTime::max()) > due - kWritingAhead &&
+           may_have_missed_withdrawal(*take, due) && is_last(take, level, frame);
+  });
+  return held == timeline_.end() ? nullptr : *held;
 }
 
 bool PutBacks::is_named(std::size_t level, std::int64_t first, std::int64_t last) const {

@@ -22,6 +22,10 @@ class PutBacks {
   // Whether the takes that stand, and had their frames by `frame`, may leave the level on this flow.
   bool is_rightful(std::size_t level, FlowId flow, std::int64_t frame) const;
 
+  // A take that had fired by `frame`, and that the node may still have held then, though it was withdrawn in
+  // the end. A put-back on that frame gives it any level that another withdrawn take had taken from it.
+  const Take* still_held(std::size_t level, FlowId flow, std::int64_t frame) const;
+
   // Whether a put-back names one of these frames, or a rescheduled take, which does its work on the levels
   // that it sets.
   bool is_named(std::size_t level, std::int64_t first, std::int64_t last) const;
@@ -30,6 +34,8 @@ class PutBacks {
   bool are_known(TrueTime from) const;
 
  private:
+  bool is_last(const Take* take, std::size_t level, std::int64_t frame) const;  // null for the first route
+
   const Hearing& hearing_;
   DestinationId id_;
   const Tape& tape_;

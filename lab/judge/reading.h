@@ -5,7 +5,8 @@
 #include <optional>
 #include <span>
 #include <string>
-#include <unordered_map>
+
+#include "plant/name_ids.h"
 
 namespace fabric::lab::reading {
 
@@ -32,9 +33,8 @@ inline std::span<const boost::json::value> items(const boost::json::value& value
   return {value.get_array().data(), value.get_array().size()};
 }
 
-template <class Id>
-std::optional<Id> id_of(const std::unordered_map<std::string, Id>& ids, const boost::json::value& name) {
-  const auto found = ids.find(std::string(text(name)));
+inline std::optional<std::uint32_t> id_of(const NameIds& ids, const boost::json::value& name) {
+  const auto found = ids.find(text(name));
   return found == ids.end() ? std::nullopt : std::optional(found->second);
 }
 

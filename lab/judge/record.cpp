@@ -72,7 +72,12 @@ json::value Tape::save() const {
   json::array repeats;
   for (const FrameSpan& run : runs_) runs.push_back(save_item(run));
   for (const Finding& repeat : repeats_) repeats.push_back(save_item(repeat));
-  return {{"runs", std::move(runs)}, {"flows", json::value_from(flows_)}, {"repeats", std::move(repeats)}};
+  json::array offsets;
+  for (const auto& [frame, offset] : stated_offsets_) offsets.push_back(json::array{frame, offset.count()});
+  return {{"runs", std::move(runs)},
+          {"flows", json::value_from(flows_)},
+          {"repeats", std::move(repeats)},
+          {"offsets", std::move(offsets)}};
 }
 
 void Tape::load(const json::value& record) {
@@ -83,6 +88,10 @@ void Tape::load(const json::value& record) {
     if (runs_.back().route + levels_ > flows_.size()) throw std::invalid_argument("a frame has no route");
   }
   for (const auto& repeat : record.at("repeats").as_array()) repeats_.push_back(load_item<Finding>(repeat));
+  for (const auto& stated : record.at("offsets").as_array())
+    load_field(stated.at(1), stated_offsets_[stated.at(0).as_int64()]);
+  if (!runs_.empty() && !stated_offsets_.contains(runs_.front().frame))
+    throw std::invalid_argument("a frame has no link offset");
 }
 
 }  // namespace fabric::lab

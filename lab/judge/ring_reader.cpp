@@ -45,7 +45,8 @@ bool RingReader::open() {
   const auto inside = [&](std::uint64_t offset, std::size_t each) {
     return offset % 8 == 0 && offset <= ring_.size() && heads_.size() * each <= ring_.size() - offset;
   };
-  malformed_ = header.version != kRingVersion || header.destination_count != heads_.size() ||
+  shares_ = header.version == kSharingRingVersion && plant_.processes[node_].ring_layout == header.version;
+  malformed_ = (header.version != kRingVersion && !shares_) || header.destination_count != heads_.size() ||
                !inside(header.heads_offset, sizeof(std::uint64_t)) ||
                !inside(header.entries_offset, sizeof(RingEntry));
   for (std::size_t i = 0; i < heads_.size() && !malformed_; ++i) {
@@ -53,9 +54,10 @@ bool RingReader::open() {
     std::memcpy(&entry, ring_.data() + header.entries_offset + i * sizeof entry, sizeof entry);
     malformed_ = !fits(entry);
     if (malformed_) break;
-    outputs_.push_back(
-        {ring_.subspan(entry.slots_offset), entry.slot_bytes, entry.slot_count, &tapes_[entry.destination]});
-    inspectors_.emplace_back(plant_, plant_.destinations[entry.destination], true_lead_);
+    outputs_.push_back({ring_.subspan(entry.slots_offset), entry.slot_bytes, entry.slot_count,
+                        &tapes_[entry.destination], entry.level_count});
+    inspectors_.emplace_back(plant_, plant_.destinations[entry.destination], tapes_[entry.destination].grid(),
+                             true_lead_);
   }
   heads_offset_ = header.heads_offset;
   return open_ = !malformed_;
@@ -119,19 +121,52 @@ void RingReader::read() {
   }
 }
 
+// Empty unless a slot starts there.
+Bytes RingReader::slot_at(std::uint64_t offset) const {
+  for (const Output& output : outputs_) {
+    const std::uint64_t within = offset - (output.slots.data() - ring_.data());
+    if (within < output.slot_bytes * output.slot_count && within % output.slot_bytes == 0)
+      return output.slot(within / output.slot_bytes);
+  }
+  return {};
+}
+
+// False if one has been overwritten since. A level that names no slot, or one of an earlier frame, is left to
+// be found corrupt.
+bool RingReader::find_holders(Bytes slot, std::size_t levels) {
+  holders_.assign(levels, slot);
+  holders_sequences_.assign(levels, load_word(slot, 0));
+  for (std::size_t level = 0; level < levels; ++level) {
+    SlotLevel label{};
+    const std::size_t at = sizeof(SlotHeader) + level * sizeof label;
+    std::memcpy(&label, &slot[at], sizeof label);
+    const Bytes holder =
+        label.offset < kSharedLevel ? Bytes() : slot_at(label.offset % kSharedLevel * kSlotUnit);
+    if (holder.size() < at + sizeof label) continue;
+    const std::uint64_t sequence = load_word(holder, 0);
+    const auto lead = static_cast<std::int64_t>(load_word(holder, offsetof(SlotHeader, frame)) -
+                                                load_word(slot, offsetof(SlotHeader, frame)));
+    if (sequence == 0 || lead > 0) return false;
+    if (lead == 0) std::tie(holders_[level], holders_sequences_[level]) = std::pair(holder, sequence);
+  }
+  return true;
+}
+
 void RingReader::read_frame(Unread frame) {
   Output& output = outputs_[frame.output];
   const Bytes slot = output.slot(frame.write);
   const auto intact = [&] { return load_word(slot, 0) == frame.write + 1; };
   const Flaw gap = std::exchange(output.gap, Flaw::unread);
-  if (!intact()) return;
+  if (!intact() || (shares_ && !find_holders(slot, output.level_count))) return;
 
   Inspector& inspector = inspectors_[frame.output];
   const Noted& noted = sighting(frame);
-  const Finding finding = inspector.inspect(slot, {noted.seen.load(std::memory_order_relaxed),
-                                                   noted.looked_before.load(std::memory_order_relaxed)});
+  const Finding finding = inspector.inspect(
+      slot, {noted.seen.load(std::memory_order_relaxed), noted.looked_before.load(std::memory_order_relaxed)},
+      holders_);
   std::atomic_thread_fence(std::memory_order_acquire);
-  if (!intact()) return;
+  const auto sequence_of = [](Bytes holder) { return load_word(holder, 0); };
+  if (!intact() || !std::ranges::equal(holders_, holders_sequences_, {}, sequence_of)) return;
   output.tape->add(finding, inspector.route(), gap);
   output.gap = Flaw::skipped;
 }

@@ -46,6 +46,7 @@ class RingReader {
     std::size_t slot_bytes = 0;
     std::size_t slot_count = 0;
     Tape* tape = nullptr;
+    std::size_t level_count = 0;
     Flaw gap = Flaw::skipped;
 
     Bytes slot(std::uint64_t write) const {
@@ -69,6 +70,8 @@ class RingReader {
     return sightings_[frame.write % kSightings * heads_.size() + frame.output];
   }
   void list_unread();
+  Bytes slot_at(std::uint64_t offset) const;
+  bool find_holders(Bytes slot, std::size_t levels);
   void read_frame(Unread frame);
 
   const Plant& plant_;
@@ -85,6 +88,9 @@ class RingReader {
   std::vector<Inspector> inspectors_;
   std::vector<std::uint64_t> read_;  // writes, by output
   std::vector<Unread> unread_;
+  std::vector<Bytes> holders_;  // of the frame being read, by level, in a ring of layout 2
+  std::vector<std::uint64_t> holders_sequences_;
+  bool shares_ = false;
 
   TrueTime last_look_;
   std::vector<std::uint64_t> heads_;

@@ -1,6 +1,7 @@
 #include "lab/judge/tape.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fabric::lab {
 namespace {
@@ -40,6 +41,10 @@ std::string cause_of(Flaw flaw, Mark mark) {
       return "marked_out_of_step";
     case Mark::other_stream:
       return "marked_other_stream";
+    case Mark::oversized:
+      return "marked_oversized";
+    case Mark::no_such_channels:
+      return "marked_no_such_channels";
   }
   return "marked_" + std::to_string(static_cast<int>(mark));
 }
@@ -51,7 +56,10 @@ void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) 
   }
   if (!runs_.empty()) pass_over(finding.frame, gap);
 
-  const Nanos latest = finding.seen.time_since_epoch() - grid_.due(finding.frame);
+  if (std::exchange(last_offset_, finding.offset) != finding.offset)
+    stated_offsets_[finding.frame] = finding.offset;
+
+  const Nanos latest = finding.seen.time_since_epoch() - grid_.start(finding.frame + 1) - finding.offset;
   const bool known = std::ranges::find(route, kUnknownFlow) == route.end();
   // With a test of its own, or this is a call to memcmp that waits for the stores just made.
   const bool same_route = !runs_.empty() && std::ranges::equal(route, this->route(runs_.back()),
@@ -84,6 +92,26 @@ void Tape::pass_over(std::int64_t end, Flaw flaw) {
                    0ns,
                    last.route,
                    false});
+}
+
+std::size_t Tape::begin_run_at(std::int64_t frame) {
+  const std::size_t at = runs_.size() - from(frame).size();
+  if (at == runs_.size() || runs_[at].frame >= frame) return at;
+  FrameSpan rest = runs_[at];
+  rest.frame = frame;
+  rest.due = due(frame);
+  rest.seen += rest.due - runs_[at].due;
+  runs_[at].last_due = due(frame - 1);
+  runs_[at].end = frame;
+  runs_.insert(runs_.begin() + static_cast<std::ptrdiff_t>(at) + 1, rest);
+  return at + 1;
+}
+
+void Tape::blame(std::int64_t from, std::int64_t end, Flaw flaw) {
+  const std::size_t first = begin_run_at(from);
+  for (std::size_t at = begin_run_at(end); at-- > first;) {
+    if (runs_[at].flaw == Flaw::none || runs_[at].flaw > flaw) runs_[at].flaw = flaw;
+  }
 }
 
 void Tape::close(TrueTime time) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/fwd.hpp>
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -53,6 +54,7 @@ struct Finding {
       false;  // its essences share a clock and start together, but are over a sample apart at its end
   TrueTime due;
   TrueTime seen;
+  Nanos offset{0};  // the link offset that its stated due time implies
 };
 
 struct FrameSpan : Finding {
@@ -62,13 +64,15 @@ struct FrameSpan : Finding {
   std::uint32_t route = 0;  // where its flows are kept
   bool route_known = false;
 
+  bool was_read() const { return flaw != Flaw::skipped && flaw != Flaw::unread; }
   bool plays(std::size_t level) const { return flaw != Flaw::skipped && (marked_levels >> level & 1) == 0; }
 };
 
 class Tape {
  public:
   explicit Tape(const Destination& destination)
-      : grid_(grid_of(destination)), levels_(destination.levels.size()) {}
+      : grid_(destination.rate, destination.link_offset, std::make_shared<Slews>()),
+        levels_(destination.levels.size()) {}
 
   // Frames that were passed over since the last call get `gap` as their flaw.
   void add(const Finding& finding, std::span<const FlowId> route, Flaw gap);
@@ -82,6 +86,12 @@ class Tape {
 
   // Frames due before `time` that never came count as skipped.
   void close(TrueTime time);
+
+  // Gives a flaw to frames that were read, unless they have a worse one.
+  void blame(std::int64_t from, std::int64_t end, Flaw flaw);
+
+  // The link offsets that frames stated, each under the first frame of a series that stated it.
+  const std::map<std::int64_t, Nanos>& stated_offsets() const { return stated_offsets_; }
 
   const Grid& grid() const { return grid_; }
   const std::vector<FrameSpan>& runs() const { return runs_; }
@@ -108,12 +118,15 @@ class Tape {
 
  private:
   void pass_over(std::int64_t end, Flaw flaw);
+  std::size_t begin_run_at(std::int64_t frame);  // returns its place
 
   Grid grid_;
   std::size_t levels_;
+  Nanos last_offset_ = Nanos::min();
   std::vector<FrameSpan> runs_;
   std::vector<FlowId> flows_;
   std::vector<Finding> repeats_;
+  std::map<std::int64_t, Nanos> stated_offsets_;
 };
 
 }  // namespace fabric::lab

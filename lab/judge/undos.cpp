@@ -1,5 +1,6 @@
 // Works out from the outputs alone what each undo must cut to: what played just before its salvo cut.
 #include "lab/judge/hearing.h"
+#include "plant/channel_map.h"
 
 namespace fabric::lab {
 namespace {
@@ -24,7 +25,7 @@ FlowId played_before(const Hearing& hearing, const Take& undone, const Take& und
   const FrameSpan* after = tape.known_from(undo.named.back());
   const Route& first = hearing.plant.destinations[*undo.destination].first_route;
   // Of a take that had not played by the undo's frame, it is what played while the undo was on its way.
-  const bool unplayed = undone.replaced || undone.named.back() > undo.planned;
+  const bool unplayed = undone.replaced || undone.stopped || undone.named.back() > undo.planned;
   const std::int64_t end = unplayed ? undo.planned : undone.named.back();
   for (auto run = tape.runs().rbegin(); run != tape.runs().rend(); ++run) {
     if (!run->route_known || run->frame >= end) continue;
@@ -54,8 +55,9 @@ boost::json::object as_request(const Plant& plant, const Take& take) {
   const Destination& destination = plant.destinations[*take.destination];
   boost::json::object route{{"destination", destination.name}};
   for (std::size_t level = 0; level < take.flows.size(); ++level) {
-    if (take.flows[level] < plant.flows.size())
-      route[destination.levels[level].name] = plant.source_of(take.flows[level]).name;
+    if (plant.has_flow(take.flows[level]))
+      route[destination.levels[level].name] =
+          plant.source_of(take.flows[level]).name + channels_suffix(take.flows[level]);
   }
   return route;
 }

@@ -19,13 +19,18 @@ json::value milliseconds(double ms) {
 // By nearest rank, with failed takes counted as the slowest.
 json::object summarise(TakeSamples samples) {
   std::ranges::sort(samples);
-  const auto percentile = [&](std::size_t percent) {
-    return samples.empty() ? json::value() : milliseconds(samples[(samples.size() * percent + 99) / 100 - 1]);
+  const std::size_t failed = std::ranges::count_if(samples, [](double ms) { return std::isinf(ms); });
+  const auto among_first = [&](std::size_t count, std::size_t percent) {
+    return count == 0 ? json::value() : milliseconds(samples[(count * percent + 99) / 100 - 1]);
   };
+  const auto percentile = [&](std::size_t percent) { return among_first(samples.size(), percent); };
   json::array raw;
   for (const double sample : samples) raw.push_back(milliseconds(sample));
   return {{"count", samples.size()},
-          {"failed", std::ranges::count_if(samples, [](double ms) { return std::isinf(ms); })},
+          {"failed", static_cast<std::int64_t>(failed)},
+          {"failed_share", static_cast<double>(failed) / static_cast<double>(std::max(samples.size(), 1UL))},
+          {"p50_of_rest", among_first(samples.size() - failed, 50)},
+          {"p99_of_rest", among_first(samples.size() - failed, 99)},
           {"p50", percentile(50)},
           {"p99", percentile(99)},
           {"max", percentile(100)},
@@ -50,8 +55,6 @@ json::object against_floors(std::vector<TakeOnFloor> takes) {
     floors.push_back(take.floor_ms);
   }
   json::object figures = summarise(std::move(over));
-  figures["failed_share"] =
-      figures["failed"].to_number<double>() / static_cast<double>(std::max(takes.size(), 1UL));
   figures["floor_ms"] = summarise(std::move(floors));
   std::ranges::stable_sort(takes, std::greater{}, &TakeOnFloor::frames_over);
   const auto listed = std::max(kWorstListed, figures["failed"].to_number<std::size_t>());

@@ -112,6 +112,7 @@ void write_full_restore(Pen& pen) {
   take_all(400, 1, 1);
   take_all(2400, 1, camera);
   const int restored = pen.roll(2800, 5000);
+  pen.keep_clear((restored - 300) * 1ms, restored * 1ms);
   if (pen.dice.chance(0.5)) {
     pen.begin(pen.one_of({"kill", "pause"}), at_ms(restored - pen.roll(0, 100)));
     pen.aim_at({"out1", "out2"});

@@ -1,5 +1,7 @@
 #include "lab/search/edition_themes.h"
 
+#include <array>
+
 #include "lab/search/phrases.h"
 
 namespace fabric::lab {
@@ -79,6 +81,20 @@ void add_whole_cue(Pen& pen, int recovered) {
   pen.end();
 }
 
+// It spans two nodes, and a lock meets it after the recovery. Either node may be away until past its frame.
+void add_locked_whole_cue(Pen& pen, int recovered) {
+  const int sent = pen.roll(100, 2200);
+  const int locked = recovered + pen.roll(1000, 1500);
+  const int due = locked + pen.roll(100, 1000);
+  const int camera = pen.roll(1, 4);
+  pen.begin("salvo", at_ms(sent));
+  pen.add(R"(id = "s{0}", require = "all", scheduled_in_ms = {1}, routes = [)"
+          R"({{ destination = "mon1", source = "cam{2}" }}, {{ destination = "mon3", source = "cam{2}" }}])",
+          ++pen.salvos, due - sent, camera);
+  pen.end();
+  add_lock(pen, at_ms(locked), "lock-cue", 2 * pen.roll(0, 1) + 1);
+}
+
 }  // namespace
 
 // One process is away over the change. Takes go on, of the new source too, and none is refused in the end.
@@ -148,10 +164,12 @@ void write_kept_editions(Pen& pen) {
   pen.longest = (quiet + 4500) * 1ms;
 }
 
+namespace {
+
 // The only disk that is left has missed takes, cues and locks, and perhaps a change. It is recovered, or
 // given a backup of what plays, perhaps while a node is away. Every output must cut as if no disk had been
 // lost.
-void write_recovery(Pen& pen) {
+void tell_recovery(Pen& pen, bool locks_whole_cue) {
   constexpr int kRecovered = 6500;
   const int left = pen.roll(1, 3);
   const bool changed = pen.dice.chance(0.5);
@@ -171,7 +189,11 @@ void write_recovery(Pen& pen) {
   ask(2500, left % 3 + 1,
       R"(method = "POST", path = "/api/v1/unlock", body = { id = "last", destinations = ["mon2", "mon4"] })");
   // A restore cancels cues, which the judge would not know.
-  if (!restores) add_cues(pen, kRecovered, left % 3 + 1);
+  if (!restores && locks_whole_cue) {
+    add_locked_whole_cue(pen, kRecovered);
+  } else if (!restores) {
+    add_cues(pen, kRecovered, left % 3 + 1);
+  }
   for (int count = pen.roll(-1, 2); count > 0; --count) {
     const int at = pen.dice.chance(0.7) ? pen.roll(400, 2200) : kRecovered + pen.roll(1500, 3000);
     // A restore that waits for a silent node would lift a sooner one. The unlock below is lost with the
@@ -189,10 +211,12 @@ void write_recovery(Pen& pen) {
   pen.begin("kill", at_ms(kDisksLost));
   pen.add(R"(target = ["reg{}", "reg{}"], disk = "empty")", left % 3 + 1, (left + 1) % 3 + 1);
   pen.end_after(pen.roll(100, 1000) * 1ms);
+  pen.keep_clear(restores ? 2600ms : 2800ms, kDisksLost * 1ms);
   if (restores) ask(2700, left % 3 + 1, R"(id = "backup", path = "/api/v1/admin/backup", expect = "200")");
   ask(kRecovered, left,
-      fmt::format(R"(method = "POST", path = "/api/v1/admin/{}?confirm=0", expect = "accepted"{})",
-                  restores ? "restore" : "recover", restores ? R"(, body_from = "backup")" : ""));
+      fmt::format(
+          R"(method = "POST", path = "/api/v1/admin/{}?confirm=0", asks_again = true, expect = "accepted"{})",
+          restores ? "restore" : "recover", restores ? R"(, body_from = "backup")" : ""));
   add_takes(pen, kRecovered + 300, 10'000);
   post(pen, at_ms(10'500), "unlock", R"(id = "unlock", destinations = ["mon1", "mon2", "mon3", "mon4"])");
   add_takes(pen, 11'000, 11'500, kMustPass);
@@ -203,5 +227,10 @@ void write_recovery(Pen& pen) {
   if (pen.dice.chance(0.3)) add_lock(pen, at_ms(pen.roll(400, 2200)), "lifted", monitor + monitor % 2);
   if (pen.dice.chance(0.3)) add_lock(pen, at_ms(kRecovered + pen.roll(0, 1500)), "soon", monitor);
 }
+
+}  // namespace
+
+void write_recovery(Pen& pen) { tell_recovery(pen, false); }
+void write_locked_recovery(Pen& pen) { tell_recovery(pen, true); }
 
 }  // namespace fabric::lab

@@ -1,6 +1,44 @@
 #include "lab/search/pen.h"
 
+#include <algorithm>
+#include <bit>
+
 namespace fabric::lab {
+
+namespace {
+
+Nanos time_in(const std::string& when) {
+  const Nanos unit = when.find("at_ms") != std::string::npos ? 1ms : 1us;
+  return std::stoll(when.substr(when.rfind(' '))) * unit;
+}
+
+}  // namespace
+
+bool Pen::is_kept_clear(const std::string& when) const {
+  const Nanos time = time_in(when);
+  return std::ranges::any_of(clear_,
+                             [&](const auto& each) { return each.first <= time && time <= each.second; });
+}
+
+bool Pen::is_near_an_apply(const std::string& when) const {
+  return std::ranges::any_of(applies_, [&](Nanos at) { return abs(time_in(when) - at) < 300ms; });
+}
+
+std::string moved(const std::string& when, Nanos by) {
+  const std::size_t at = when.rfind("at_");
+  const Nanos time = time_in(when) + by;
+  return fmt::format("{}at_us = {}", when.substr(0, at), (at == 0 ? time : std::max(time, 0ns)) / 1us);
+}
+
+void Pen::begin(std::string_view kind, const std::string& when) {
+  static const Words kTurns = {"request", "cancel", "apply",     "kill",     "power_loss",
+                               "restart", "pause",  "partition", "hand_over"};
+  if (std::ranges::count(kTurns, kind) > 0) turning_points.push_back(when);
+  if (kind == "apply") applies_.push_back(time_in(when));
+  std::string time = when;
+  if (prelude_ > 0ns && when.starts_with("at_")) time = moved(when, prelude_);
+  add("kind = \"{}\", {}", kind, time.find("= -") == std::string::npos ? time : "at_us = 0");
+}
 
 // Half of all events fall in the few milliseconds in which some salvo is on its way.
 std::string Pen::when() {
@@ -14,9 +52,11 @@ std::string Pen::during(int salvo, int within_us) {
   return fmt::format("after_sent = \"s{}\", at_us = {}", salvo, roll(0, within_us));
 }
 
-std::string Pen::routes() {
+std::string Pen::routes(int fewest) {
   std::vector<std::string> routes;
-  for (int mask = roll(1, 15), destination = 1; mask != 0; mask >>= 1, ++destination) {
+  unsigned mask = 0;
+  while (std::popcount(mask) < fewest) mask = roll(1, 15);
+  for (int destination = 1; mask != 0; mask >>= 1, ++destination) {
     if (mask % 2 == 0) continue;
     const auto level = one_of({"source", "source", "source", "source", "video", "audio"});
     routes.push_back(

@@ -5,6 +5,8 @@
 #include <cmath>
 
 #include "lab/drawn/link_kind.h"
+#include "lab/search/features.h"
+#include "lab/search/mapped_sound.h"
 #include "lab/search/themes.h"
 
 namespace fabric::lab {
@@ -13,7 +15,7 @@ namespace {
 constexpr std::string_view kPlant = R"(house_rate = "{house}"
 tick = "4ms"
 allow_faults = true
-formats.small = {{ width = 32, height = 2 }}
+formats.small = {{ {picture} }}
 formats.mono = {{ channels = 1, encoding = "L16", packet_time = "4ms" }}
 defaults.source = {{ video = "small", audio = "mono", data = true{own} }}
 defaults.destination = {{ video = "small", audio = "mono", data = true, link_offset = "{offset}ms"{own} }}
@@ -64,7 +66,11 @@ const Words kWaysOut = {R"(target = "in1", peer = "role:router")", R"(target = "
 
 class Author : Pen {
  public:
-  explicit Author(std::uint64_t seed) : Pen(seed), seed_(seed), theme_(theme_of(seed)) {}
+  Author(std::uint64_t seed, Features features)
+      : Pen(seed, features.moves_offsets ? kSlewNotice : 0ns),
+        seed_(seed),
+        theme_(theme_of(seed)),
+        features_(features) {}
 
   Scenario write() {
     const std::string name = fmt::format("seed-{}", seed_);
@@ -75,9 +81,12 @@ class Author : Pen {
     if (theme_.write != nullptr) theme_.write(*this);
     if (theme_.write == nullptr || (!theme_.alone && dice.chance(0.5))) add_faults();
     if (dice.chance(0.1)) add_hand_over();
-    return {name, plant,
-            fmt::format(kDrill, theme_.name, name, seed_, (kBusy + longest) / 1ms / 1000.0,
-                        !theme_.alone && !theme_.crowded, theme_.keeps_editions, events)};
+    if (features_.arms) add_armed_salvos(*this, theme_);
+    if (features_.moves_offsets) add_offset_changes(*this, offset_ms_);
+    const Scenario scenario{name, plant,
+                            fmt::format(kDrill, theme_.name, name, seed_, length() / 1ms / 1000.0,
+                                        !theme_.alone && !theme_.crowded, theme_.keeps_editions, events)};
+    return features_.maps_sound ? with_mapped_sound(scenario, seed_, theme_.has_room) : scenario;
   }
 
  private:
@@ -86,7 +95,9 @@ class Author : Pen {
       add_lone_failure();
     } else {
       for (int count = roll(1, 4); count > 0; --count) add_fault();
-      if (dice.chance(0.25)) add_bad_disk();
+      // Beside that theme's own bad disks, it could leave no copy of an entry.
+      const bool may_spoil_disk = theme_.name != "bad-disks" || seed_ < kFirstMappedSeed;
+      if (dice.chance(0.25) && may_spoil_disk) add_bad_disk();
       if (dice.chance(0.25)) {
         add_clock_fault();
       } else if (dice.chance(0.2)) {
@@ -108,7 +119,7 @@ class Author : Pen {
     const int away_ms = theme_.farthest_ms > 0 ? roll(theme_.farthest_ms / 3, theme_.farthest_ms) : 0;
     const bool replica_away = away_ms <= 100;  // past that, the registry is kept in one place
     const LinkKind kind = draw_link_kind(seed_);
-    const int offset = away_ms * (kind == LinkKind::unstated ? 2 : 1) + roll(50, 80);
+    offset_ms_ = away_ms * (kind == LinkKind::unstated ? 2 : 1) + roll(50, 80);
     const int red = 1000 * away_ms + roll(200, 4000);
     const int blue = red + roll(0, 3000);
     const int jitter = roll(0, 500);
@@ -118,7 +129,8 @@ class Author : Pen {
         theme_.half_rate ? fmt::format(R"(, rate = "{}")", european ? "25" : "29.97") : "";
     return fmt::format(
         kPlant, fmt::arg("house", house), fmt::arg("own", own), fmt::arg("capacity", theme_.capacity),
-        fmt::arg("offset", offset), fmt::arg("red", delay_keys(kind, red * 1us)),
+        fmt::arg("picture", features_.compresses ? draw_compressed_format(seed_) : "width = 32, height = 2"),
+        fmt::arg("offset", offset_ms_), fmt::arg("red", delay_keys(kind, red * 1us)),
         fmt::arg("first_site", replica_away ? "venue" : "room"), fmt::arg("first_end", replica_away ? 1 : 2),
         fmt::arg("blue", delay_keys(kind, blue * 1us)), fmt::arg("jitter", jitter),
         fmt::arg("far", delay_keys(kind, roll(0, 2000) * 1us)));
@@ -245,13 +257,15 @@ class Author : Pen {
 
   std::uint64_t seed_;
   const Theme& theme_;
+  Features features_;
+  int offset_ms_ = 0;  // every destination's link offset, at first
 };
 
 }  // namespace
 
 Scenario make_scenario(std::uint64_t seed) {
   const Theme& theme = theme_of(seed);
-  Scenario scenario = theme.author != nullptr ? theme.author(seed) : Author(seed).write();
+  Scenario scenario = theme.author != nullptr ? theme.author(seed) : Author(seed, features_of(seed)).write();
   if (theme.heals && seed >= kFirstHealedSeed)
     scenario.drill.insert(scenario.drill.find("seed = "), "heals = true\n");
   return scenario;

@@ -12,7 +12,7 @@ struct Scenario {
   std::string drill;
 };
 
-// Nearly half of all seeds are a plain mix of salvos and faults. The rest have one of the themes of
+// Many seeds are a plain mix of salvos and faults. The rest have one of the themes of
 // themes.cpp.
 Scenario make_scenario(std::uint64_t seed);
 

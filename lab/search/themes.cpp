@@ -5,8 +5,11 @@
 #include "lab/search/disk_themes.h"
 #include "lab/search/edition_themes.h"
 #include "lab/search/log_themes.h"
+#include "lab/search/offset_themes.h"
 #include "lab/search/phrases.h"
 #include "lab/search/repair_scenario.h"
+#include "lab/search/spare_scenario.h"
+#include "lab/search/weather_themes.h"
 
 namespace fabric::lab {
 namespace {
@@ -220,6 +223,7 @@ void write_old_disks(Pen& pen) {
   pen.aim_at({"role:registry"});
   pen.end();
   add_takes(1000, 1500);
+  pen.keep_clear(1900ms, 2s);
   pen.begin("kill", at_ms(2000));
   pen.add(R"(target = "role:registry", disk = "old")");
   pen.end_after(pen.roll(1, 1000) * 1ms, 2s);
@@ -298,18 +302,33 @@ constexpr Theme kThemes[] = {
     {.name = "late-plane", .write = write_late_plane, .alone = true},
     {"slow-commit", write_slow_commit},
     {.name = "lagging", .write = write_lagging, .alone = true},
-    {.name = "full-links", .write = write_full_links, .alone = true, .capacity = "2.4Mbit/s"},
+    {.name = "full-links",
+     .write = write_full_links,
+     .alone = true,
+     .capacity = "2.4Mbit/s",
+     .has_room = false},
     {.name = "missed-apply", .write = write_missed_apply, .alone = true},
     {.name = "recovery", .write = write_recovery, .alone = true},
     {.name = "absent-and-lossy", .author = make_repair_scenario, .heals = false},
     {.name = "kept-editions", .write = write_kept_editions, .alone = true, .keeps_editions = true},
     {"rolling-restart", write_rolling_restart},
-    {.name = "full-disks", .write = write_full_disks, .alone = true},
+    {.name = "full-disks", .write = write_full_disks, .alone = true, .bears_takes = false},
     {.name = "removal", .write = write_removal, .alone = true},
     {"bad-disks", write_bad_disks},
     {"power-cuts", write_power_cuts},
-    {.name = "full-restore", .write = write_full_restore, .alone = true, .capacity = "2.4Mbit/s"},
+    {.name = "full-restore",
+     .write = write_full_restore,
+     .alone = true,
+     .capacity = "2.4Mbit/s",
+     .has_room = false,
+     .bears_takes = false},
     {.name = "long-history", .write = write_long_history, .alone = true},
+    {"host-stalls", write_host_stalls},
+    {"burst-loss", write_burst_loss},
+    {.name = "narrow-link", .write = write_narrow_link, .has_room = false},
+    {.name = "offset-changes", .write = write_offset_changes, .alone = true, .keeps_editions = true},
+    {.name = "passing-router", .author = make_spare_scenario},
+    {.name = "locked-recovery", .write = write_locked_recovery, .alone = true},
     {.name = "clocks", .author = make_clock_scenario},
 };
 
@@ -325,9 +344,10 @@ const Theme& theme_of(std::uint64_t seed) {
                               : seed < 2'000'000'000    ? 23
                               : seed < 100'000'000'000  ? 24
                               : seed < kFirstHealedSeed ? 27
+                              : seed < kFirstMappedSeed ? 31
                                                         : std::size(kThemes) - 2;
   Dice dice(seed, 4);
-  return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(choices)];
+  return kThemes[dice.chance(seed < kFirstMappedSeed ? 0.5 : 0.25) ? 0 : 1 + dice.below(choices)];
 }
 
 }  // namespace fabric::lab

@@ -18,10 +18,14 @@ struct Theme {
   bool crowded = false;    // a fault may leave too many salvos under way at once to try all their orders
   bool half_rate = false;  // its sources and destinations have one frame for two of the house's
   bool keeps_editions = false;
-  bool heals = true;  // to two sound planes, with no help from an operator
+  bool heals = true;        // to two sound planes, with no help from an operator
+  bool has_room = true;     // its story does not depend on how much the links carry
+  bool bears_takes = true;  // nor on what plays
 };
 
 inline constexpr std::uint64_t kFirstHealedSeed = 900'000'000'000;
+// From here on every theme is drawn, and so are the features of features.h.
+inline constexpr std::uint64_t kFirstMappedSeed = 2'000'000'000'000;
 
 std::span<const Theme> themes();
 const Theme& theme_of(std::uint64_t seed);

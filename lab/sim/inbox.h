@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/io/io.h"
+#include "host/runtime/port_room.h"
 
 namespace fabric::lab {
 
@@ -62,6 +63,28 @@ class Inbox {
   std::vector<Arrival> heap_;
   std::uint64_t count_ = 0;
   std::size_t bytes_ = 0;
+};
+
+inline constexpr std::size_t kSocketBytes = 4U << 20U;
+
+// What a trunk's sockets hold unread. As in the real runtime, a busy process has more of them.
+class TrunkRoom {
+ public:
+  void note(TrueTime now, std::size_t bytes) {
+    if (now - since_ >= runtime::kPauseRiddenOut) {
+      since_ = now;
+      received_ = 0;
+    }
+    received_ += bytes;
+    deep_ = deep_ || received_ > kSocketBytes;
+  }
+
+  std::size_t bytes() const { return deep_ ? runtime::kDeepPortBytes : kSocketBytes; }
+
+ private:
+  TrueTime since_;
+  std::size_t received_ = 0;
+  bool deep_ = false;
 };
 
 }  // namespace fabric::lab

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/io/sabotage.h"
+#include "base/wire/by_kernel.h"
 #include "control/control.pb.h"
 #include "lab/sim/costs.h"
 #include "lab/sim/simulation.h"
@@ -22,7 +24,6 @@ constexpr Nanos kQuickestWrite = 300us;
 constexpr Nanos kSlowestWrite = 600us;
 constexpr Nanos kTimeToDie = 5ms;  // a guess: the kernel frees a process's memory before its sockets
 
-constexpr std::size_t kSocketBytes = 4U << 20U;
 constexpr Nanos kLeftUnread = 25ms;  // longer than any slot
 
 std::shared_ptr<std::uint8_t[]> copy_of(Bytes bytes) {
@@ -96,11 +97,13 @@ void SimulatedProcess::stall_until(TrueTime time) {
 }
 
 void SimulatedProcess::charge(Nanos cost) {
-  if (world_.work_costs_time()) spent_ += cost;
+  if (world_.work_costs_time()) spent_ += std::chrono::duration_cast<Nanos>(cost * world_.slowness(self_));
 }
 
 // How far this wake-up's work has got.
 TrueTime SimulatedProcess::working_time() const { return world_.now() + world_.stretched(self_, spent_); }
+
+Nanos SimulatedProcess::worked_since(LocalTime /*reading*/) const { return working_time() - world_.now(); }
 
 void SimulatedProcess::finish_write() {
   if (!jobs_.empty()) run_job();
@@ -129,7 +132,8 @@ void SimulatedProcess::lose_messages_from(ProcessId sender, std::uint64_t surely
 
 void SimulatedProcess::hear_hang_up(ProcessId peer) {
   const auto passage = faults_.pass_control(peer, world_.now() + kTimeToDie);
-  if (passage) receive({passage->at, Arrival::Kind::control, peer}, true);
+  if (passage)
+    receive({std::max(passage->at, last_control_arrival_[peer]), Arrival::Kind::control, peer}, true);
 }
 
 void SimulatedProcess::schedule() {
@@ -206,7 +210,11 @@ void SimulatedProcess::run_job() {
 void SimulatedProcess::receive(Arrival arrival, bool wakes) {
   Inbox& inbox = wakes ? waking_ : arrival.kind == Arrival::Kind::trunk ? live_ : quiet_;
   const bool unread = paused_ || (world_.work_costs_time() && inbox.next() < world_.now() - kLeftUnread);
-  if (unread && arrival.kind != Arrival::Kind::control && inbox.bytes() > kSocketBytes) return;
+  const bool trunk = arrival.kind == Arrival::Kind::trunk;
+  if (trunk && !unread) trunk_room_.note(world_.now(), arrival.bytes.size());
+  if (unread && arrival.kind != Arrival::Kind::control &&
+      inbox.bytes() > (trunk ? trunk_room_.bytes() : kSocketBytes))
+    return;
   if (wakes) arrival.at += kMessageWakeUp;
   inbox.put(std::move(arrival));
   if (wakes || listening_) schedule();
@@ -216,18 +224,63 @@ void SimulatedProcess::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   if (!on_air_) return;
   assert(datagrams.bytes.size() <= kMaxBatchBytes && count_of(datagrams) <= kMaxBatchDatagrams);
   charge((captures_ ? cost::kTrunkCaptured : cost::kTrunkSent).of(datagrams.bytes.size()));
+  transmit(working_time(), port, lane, datagrams);
+}
+
+// As with a real one, it cannot reach a neighbour on its own host.
+KernelOffer SimulatedProcess::renew_kernel_forwarding(Nanos lease) {
+  if (!world_.forwards_in_kernels()) return {};
+  if (!kernel_) kernel_.emplace();
+  const std::string& host = first_->processes[self_].host;
+  PortMask in = 0;
+  PortMask out = 0;
+  for (PortId port = 0; port < ports_.size(); ++port) {
+    const ProcessId peer = ports_[port].peer;
+    if (!host.empty() && peer < first_->processes.size() && first_->processes[peer].host == host) continue;
+    out |= port_bit(port);
+    in |= faults_.spares(port, world_.now()) ? port_bit(port) : 0;
+  }
+  return kernel_->renew(world_.now() + lease, in, out);
+}
+
+void SimulatedProcess::receive_by_kernel(Arrival arrival) {
+  const Datagrams batch{arrival.bytes, arrival.segment};
+  const auto [ports, copy] =
+      kernel_ ? kernel_->pass(world_.now(), arrival.from, batch) : SimulatedKernel::Verdict{};
+  if (ports == 0) return receive(std::move(arrival), false);
+  const MutableBytes bytes{const_cast<std::uint8_t*>(batch.bytes.data()), batch.bytes.size()};
+  if (!SABOTAGED("kernel-stamps-believed")) wire::mark_by_kernel(bytes, batch.segment, false);
+  for (PortMask left = ports; left != 0; left &= left - 1)
+    transmit(world_.now(), std::countr_zero(left), Lane::live, batch);
+  if (!copy) return;
+  wire::mark_by_kernel(bytes, batch.segment, true);
+  receive(std::move(arrival), false);
+}
+
+void SimulatedProcess::transmit(TrueTime sent, PortId port, Lane lane, Datagrams datagrams) {
   const Port& end = ports_[port];
   SimulatedProcess* peer = world_.process(end.peer);
   if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
   const bool urgent = lane == Lane::urgent;
-  const Passage passage = peer->faults_.pass(end.peer_port, urgent ? Traffic::urgent : Traffic::live,
-                                             working_time(), count_of(datagrams), datagrams.bytes.size());
-  const auto arrive = [&](TrueTime at, Datagrams run) {
+  const Passage passage = peer->faults_.pass(end.peer_port, urgent ? Traffic::urgent : Traffic::live, sent,
+                                             count_of(datagrams), datagrams.bytes.size());
+  NetworkWeather& weather = world_.network();
+  const auto arrive_whole = [&](TrueTime calm, Datagrams run) {
+    const auto at = weather.datagram({self_, end.peer, sent, calm, run.bytes.size()});
+    if (!at) return;
     auto copy = copy_of(run.bytes);
     const auto segment = static_cast<std::uint32_t>(run.segment);
-    peer->receive(
-        {at, Arrival::Kind::trunk, end.peer_port, segment, {copy.get(), run.bytes.size()}, std::move(copy)},
-        urgent);
+    Arrival arrival{*at,     Arrival::Kind::trunk,           end.peer_port,
+                    segment, {copy.get(), run.bytes.size()}, std::move(copy)};
+    if (urgent || !peer->kernel_) return peer->receive(std::move(arrival), urgent);
+    world_.at(*at, [&world = world_, to = end.peer, arrival] {
+      if (SimulatedProcess* process = world.process(to)) process->receive_by_kernel(arrival);
+    });
+  };
+  const auto arrive = [&](TrueTime calm, Datagrams run) {
+    if (!weather.splits_batches(self_, end.peer, sent)) return arrive_whole(calm, run);
+    for (std::size_t each = 0; each < count_of(run); ++each)
+      for_each_run(run, 1ULL << each, [&](Datagrams one) { arrive_whole(calm, one); });
   };
   for_each_run(datagrams, passage.delivered, [&](Datagrams run) { arrive(passage.at, run); });
   for_each_run(datagrams, passage.overtaken, [&](Datagrams run) { arrive(passage.overtaken_at, run); });
@@ -251,12 +304,14 @@ void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t toke
   if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
   const Passage passage = peer->faults_.pass(end.peer_port, Traffic::clock, world_.now(), 1);
   if (passage.delivered == 0) return;
+  const auto at = world_.network().datagram({self_, end.peer, world_.now(), passage.at, message.size()});
+  if (!at) return;
 
   auto copy = copy_of(message);
   const MutableBytes bytes{copy.get(), message.size()};
   add_correction(bytes, passage.correction);
   TrueTime& last = last_clock_arrival_[port];  // a stalled message holds up those behind it
-  last = std::max(last, passage.at + stamp_noise());
+  last = std::max(last, *at + stamp_noise());
   peer->receive({last, Arrival::Kind::clock, end.peer_port, 0, bytes, std::move(copy)}, false);
 }
 
@@ -269,13 +324,16 @@ void SimulatedProcess::send_control(ProcessId to, std::string message) {
   if (!passage) return;
   const auto text = std::make_shared<const std::string>(std::move(message));
   const Bytes bytes{reinterpret_cast<const std::uint8_t*>(text->data()), text->size()};
-  peer->receive({passage->at, Arrival::Kind::control, self_, 0, bytes, text, ++controls_sent_}, true);
+  TrueTime& at = peer->last_control_arrival_[self_];  // a resent message holds up those behind it
+  at = std::max(at, world_.network().control({self_, to, working_time(), passage->at, bytes.size()}));
+  peer->receive({at, Arrival::Kind::control, self_, 0, bytes, text, ++controls_sent_}, true);
   if (world_.is_replica(self_) && world_.is_replica(to)) {
     while (to_replicas_.size() > 1 && to_replicas_[1].arrives <= world_.now()) to_replicas_.pop_front();
-    to_replicas_.push_back({controls_sent_, to, passage->at});
+    to_replicas_.push_back({controls_sent_, to, at});
   }
   if (passage->again_at)
-    peer->receive({*passage->again_at, Arrival::Kind::control, self_, 0, bytes, text}, true);
+    peer->receive({at + (*passage->again_at - passage->at), Arrival::Kind::control, self_, 0, bytes, text},
+                  true);
 }
 
 double SimulatedProcess::cpu_share() const { return world_.cpu_share(self_); }

@@ -8,6 +8,7 @@
 #include "host/faults/injector.h"
 #include "host/oscillator/oscillator.h"
 #include "lab/sim/inbox.h"
+#include "lab/sim/kernel.h"
 
 namespace fabric::lab {
 
@@ -39,6 +40,7 @@ class SimulatedProcess final : public Io {
   const web::Handler& web() const { return role_.web; }
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
+  KernelOffer renew_kernel_forwarding(Nanos lease) override;
   void send_clock(PortId port, Bytes message, std::uint32_t token) override;
   void send_control(ProcessId to, std::string message) override;
   EdgeSocket open_edge(const std::string& /*address*/, std::uint16_t /*port*/) override { return edges_++; }
@@ -56,6 +58,7 @@ class SimulatedProcess final : public Io {
   void listen_for_live(bool on) override { listening_ = on_air_ ? on : listening_; }
   double cpu_share() const override;
   HostTime host_time() override;
+  Nanos worked_since(LocalTime reading) const override;
   TrueTime true_time(LocalTime reading) const override { return oscillator_.when(reading); }
 
  private:
@@ -92,6 +95,8 @@ class SimulatedProcess final : public Io {
   RunningRole start_role(const Plant& plant, LocalTime now);
   Machine& machine();
   void run_successor(TrueTime now);
+  void transmit(TrueTime sent, PortId port, Lane lane, Datagrams datagrams);
+  void receive_by_kernel(Arrival arrival);
   void receive(Arrival arrival, bool wakes);
   void deliver(const Arrival& arrival, LocalTime now);
   void run_job();
@@ -107,6 +112,7 @@ class SimulatedProcess final : public Io {
   Dice dice_;
   Oscillator oscillator_;
   FaultInjector faults_;
+  std::optional<SimulatedKernel> kernel_;
 
   bool paused_ = false;
   bool taken_in_ = false;              // and it polls once that work is done
@@ -119,12 +125,14 @@ class SimulatedProcess final : public Io {
   EdgeSocket edges_ = 0;
   std::map<std::uint16_t, EdgeSocket> listening_on_;
   std::array<TrueTime, kMaxPorts> last_clock_arrival_{};
-  std::vector<Departure> departures_;  // clock messages of this wake-up
+  std::map<ProcessId, TrueTime> last_control_arrival_;  // by sender
+  std::vector<Departure> departures_;                   // clock messages of this wake-up
   std::uint64_t controls_sent_ = 0;
   std::deque<Sent> to_replicas_;  // from the last that has arrived
   Inbox quiet_;
   Inbox live_;
   Inbox waking_;
+  TrunkRoom trunk_room_;
   bool listening_ = false;
 
   bool on_air_ = true;

@@ -14,7 +14,8 @@ Simulation::Simulation(const Plant& plant, std::uint64_t seed, TrueTime start, S
       now_(start),
       start_role_(std::move(start_role)),
       dice_(seed, plant.processes.size()),
-      weather_dice_(~seed) {
+      weather_dice_(~seed),
+      network_(seed) {
   add_processes(plant);
 }
 
@@ -120,6 +121,17 @@ void Simulation::begin(const Weather& weather) {
     for (const auto& set : stalled_sets(weather)) stall_later(set, *stalls, now_, weather.until);
     return;
   }
+  if (const auto* wan = std::get_if<Wan>(&weather.trouble)) return network_.add(*wan, weather.until);
+  if (const auto* stalls = std::get_if<HostStalls>(&weather.trouble)) {
+    for (const auto& host : stalls->draw(weather_dice_, now_, weather.until)) {
+      network_.add(host);
+      for (std::size_t cpu = 0; cpu < host->trace->cpus.size(); ++cpu) replay_cpu(host, cpu);
+    }
+    slow_down(weather.targets, stalls->slowness);
+    at(weather.until,
+       [this, targets = weather.targets, factor = stalls->slowness] { slow_down(targets, 1 / factor); });
+    return;
+  }
   std::vector<ProcessId> targets = weather.targets;
   std::erase_if(targets, [&](ProcessId id) { return id >= hosts_.size(); });
   const auto cpus = std::make_shared<Cpus>(std::get<Squeeze>(weather.trouble).cpus);
@@ -152,6 +164,23 @@ void Simulation::stall_later(const std::vector<ProcessId>& set, const Stalls& st
       if (SimulatedProcess* running = process(id)) running->stall_until(end);
     }
     stall_later(set, stalls, end, until);
+  });
+}
+
+void Simulation::slow_down(const std::vector<ProcessId>& targets, double factor) {
+  for (const ProcessId id : targets) {
+    if (id < hosts_.size()) hosts_[id].slowness = std::max(hosts_[id].slowness * factor, 1.0);
+  }
+}
+
+void Simulation::replay_cpu(const std::shared_ptr<const HostReplay>& host, std::size_t cpu) {
+  const auto stop = host->first_after(host->trace->cpus[cpu], now_);
+  if (!stop) return;
+  at(stop->from, [=, this] {
+    for (const ProcessId id : host->on_cpu(cpu)) {
+      if (SimulatedProcess* running = process(id)) running->stall_until(stop->until);
+    }
+    replay_cpu(host, cpu);
   });
 }
 

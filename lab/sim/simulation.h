@@ -4,6 +4,7 @@
 #include <map>
 
 #include "lab/sim/cpus.h"
+#include "lab/sim/network.h"
 #include "lab/sim/process.h"
 #include "lab/sim/weather.h"
 #include "registry/log/memory_storage.h"
@@ -52,6 +53,10 @@ class Simulation {
   // From now on each process keeps its latest edition on disk, and starts again on that, as a real one does.
   void keep_editions() { keeps_editions_ = true; }
 
+  // From now on routers may leave big flows to their kernels.
+  void forward_in_kernels() { forwards_in_kernels_ = true; }
+  bool forwards_in_kernels() const { return forwards_in_kernels_; }
+
   // From now on work takes time (costs.h), on a CPU of the process's own unless it is squeezed.
   void charge_for_work() { work_costs_time_ = true; }
   bool work_costs_time() const { return work_costs_time_; }
@@ -77,7 +82,9 @@ class Simulation {
   SimulatedProcess* process(ProcessId process) {  // null if dead
     return process < hosts_.size() ? hosts_[process].process.get() : nullptr;
   }
+  NetworkWeather& network() { return network_; }
   void wake_at(ProcessId process, TrueTime time);
+  double slowness(ProcessId process) const { return hosts_[process].slowness; }
   Nanos stretched(ProcessId process, Nanos cost) const;
   double cpu_share(ProcessId process) const;
   TrueTime work(ProcessId process, Nanos cost);  // returns when it is done
@@ -98,6 +105,7 @@ class Simulation {
     std::vector<std::uint8_t> ring;
     std::map<std::uint64_t, OnResponse> requests;
     std::unique_ptr<SimulatedProcess> process;
+    double slowness = 1;
     std::vector<std::shared_ptr<Cpus>> squeezes;  // under way, of which the latest holds
     std::shared_ptr<Cpus> cpus;                   // if it shares them
     bool in_line = false;                         // for one of them
@@ -108,6 +116,8 @@ class Simulation {
   void call_next(const Cpus& cpus);
   void follow_squeezes(ProcessId process);
   void stall_later(const std::vector<ProcessId>& set, const Stalls& stalls, TrueTime from, TrueTime until);
+  void slow_down(const std::vector<ProcessId>& targets, double factor);
+  void replay_cpu(const std::shared_ptr<const HostReplay>& host, std::size_t cpu);
   void respond(ProcessId process, std::uint64_t request, std::optional<web::Response> response);
 
   const Plant& plant_;
@@ -117,7 +127,9 @@ class Simulation {
   StartRole start_role_;
   Dice dice_;
   Dice weather_dice_;
+  NetworkWeather network_;
   bool keeps_editions_ = false;
+  bool forwards_in_kernels_ = false;
   bool work_costs_time_ = false;
   Nanos work_done_{0};
   std::uint64_t requests_ = 0;

@@ -1,4 +1,4 @@
-// What a busy host does to the processes on it. Neither they nor the judge are told.
+// What busy hosts and real networks do to processes. Neither they nor the judge are told.
 #pragma once
 
 #include <variant>
@@ -6,6 +6,8 @@
 
 #include "base/io/ids.h"
 #include "host/faults/dice.h"
+#include "lab/sim/host_trace.h"
+#include "lab/sim/wan.h"
 
 namespace fabric::lab {
 
@@ -28,9 +30,28 @@ struct Squeeze {
   double cpus = 1;
 };
 
+// Stalls that come about this often, with any length in a range as likely as another.
+struct Pauses {
+  Nanos every{0};
+  Nanos shortest{0};
+  Nanos longest{0};
+
+  Nanos draw_length(Dice& dice) const { return dice.between(shortest, longest); }
+  Nanos draw_gap(Dice& dice) const { return draw_wait(dice, every); }
+};
+
+// Machines stand still, each at its own moments, and their networks with them.
+struct HostStalls {
+  std::vector<std::vector<ProcessId>> hosts;
+  std::variant<Stalls, Pauses, HostTraces> pattern;
+  double slowness = 1;  // simulated work takes this many times as long
+
+  std::vector<std::shared_ptr<const HostReplay>> draw(Dice& dice, TrueTime from, TrueTime until) const;
+};
+
 struct Weather {
   std::vector<ProcessId> targets;
-  std::variant<Stalls, Squeeze> trouble;
+  std::variant<Stalls, Squeeze, HostStalls, Wan> trouble;
   TrueTime until;
 };
 

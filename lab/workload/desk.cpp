@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "lab/workload/reach.h"
+#include "plant/channel_map.h"
 
 namespace fabric::lab {
 namespace {
@@ -17,22 +18,24 @@ constexpr const char* kEssenceKeys[] = {"video", "audio", "data"};
 
 auto shape_of(const Format& f) {
   return std::tuple(f.essence, f.rate.num, f.rate.den, f.width, f.height, f.depth, f.interlaced, f.channels,
-                    f.sample_bytes);
+                    f.sample_bytes, f.codec, f.max_bit_rate);
 }
 
 bool fits(const Plant& plant, SourceId source, const Destination& destination) {
   return std::ranges::all_of(destination.levels, [&](const Level& level) {
     const FlowId flow = flow_on_level(plant, source, level.name);
-    return flow != kNoFlow && !plant.flows[flow].input && can_feed(plant.flows[flow].format, level.format);
+    return flow != kNoFlow && !plant.flows[flow].input &&
+           (level.pick ? can_play(plant, flow, level) : can_feed(plant.flows[flow].format, level.format));
   });
 }
 
-using Shape = std::vector<std::pair<std::string, decltype(shape_of({}))>>;
+using Shape = std::vector<std::tuple<std::string, decltype(shape_of({})), FlowId>>;
 using Sources = std::vector<SourceId>;
 
 Shape shape_of_levels(const Destination& destination) {
   Shape shape;
-  for (const Level& level : destination.levels) shape.emplace_back(level.name, shape_of(level.format));
+  for (const Level& level : destination.levels)
+    shape.emplace_back(level.name, shape_of(level.format), with_channels(0, level.pick));
   return shape;
 }
 

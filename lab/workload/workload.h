@@ -35,6 +35,14 @@ struct WorkloadSpec {
   // own popular sources, and small salvos go to every room, not only to those with a replica.
   std::size_t regions = 1;
   double crossing_share = 0.2;  // of the routes, whose source is in another region
+
+  // In place of all that but `zipf`: so many equal parts of the destinations are galleries, and each works
+  // one venue at a time. Their operators make `changes_per_s` single takes. Each gallery fires a salvo in
+  // every `salvo_interval`, of `small_salvo_routes` to `salvo_routes`. In every `venue_interval`, one moves
+  // all its destinations to a venue that nobody watches.
+  std::size_t galleries = 0;
+  std::size_t operators = 40;
+  Nanos venue_interval = 15s;
 };
 
 struct TimedSalvo {

@@ -43,6 +43,7 @@ struct Timescale {
   Slew slew;
   Estimate<BaseTime> base;
   double doubt = 0;            // more error, because two parents disagree here or on the way
+  double error_of_length = 0;  // of all the links on the way: see LinkFilter
   std::uint16_t detours = 0;   // nodes and replicas on the way
   std::uint16_t grown_ms = 0;  // by how much the links on the way are longer than the plant file says
 
@@ -101,6 +102,7 @@ struct Advert {
   // against the sender's. So a doubt outlasts a restart of the one that has it.
   Objection objection;
   Objection returned_objection;
+  double own_length = kUnknown;  // see LinkFilter
 };
 
 }  // namespace fabric::clock

@@ -243,17 +243,6 @@ void Clock::on_sent(PortId port, std::uint32_t token, LocalTime left) {
   neighbours_.at(port).on_sent(token, left);
 }
 
-std::optional<clock::Exchange> Clock::take_round_trip(PortId port) {
-  std::optional<clock::Exchange> exchange = neighbours_[port].take_round_trip();
-  if (!exchange || !locked()) return exchange;
-  const auto [here, there] = exchange->in;
-  if (const clock::Timescale* theirs = neighbours_[port].timescale(here)) {
-    const PlantTime sent = theirs->slew.apply(theirs->base.value_at(there));
-    exchange->seeming_tilt = plant_time(here) - sent - exchange->round_trip / 2;
-  }
-  return exchange;
-}
-
 void Clock::set_rank(LocalTime /*now*/, std::uint8_t priority, bool insist) {
   follower_.election().set_rank(priority, insist);
 }
@@ -361,11 +350,17 @@ void Clock::turn_dial(LocalTime now) {
   }
   if (leapt_ && (follower_.fresh(now) || abs(now - leapt_->first) > leapt_->second)) leapt_.reset();
   founded_ = PlantTime{timescale.tenure.founded.time_since_epoch()};
-  if (slewed_clock_.turn_to(safe_aim(now))) {
+  const Estimate<PlantTime> aim = safe_aim(now);
+  const double noise = aim.error - timescale.error_of_length;
+  if (slewed_clock_.turn_to(aim, asker_.duty() == Duty::source ? std::optional(noise) : std::nullopt)) {
     ++pass_;
     custody_.renumber();
   }
   recent_bounds_.add(now, follower_.trusted() ? to_double(bound(now)) : kUnknown);
+}
+
+Bearing Clock::bearing(LocalTime now) const {
+  return {follower_.aim(now).value.time_since_epoch() - now.time_since_epoch(), follower_.trusted()};
 }
 
 Estimate<PlantTime> Clock::safe_aim(LocalTime now) {

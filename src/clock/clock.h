@@ -53,8 +53,10 @@ class Clock {
   void on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived);
   void on_sent(PortId port, std::uint32_t token, LocalTime left);
 
-  // Of the port's latest exchange, queues included. Each is given out once.
-  std::optional<clock::Exchange> take_round_trip(PortId port);
+  // The port's latest. Each is given out once.
+  std::optional<clock::Exchange> take_exchange(PortId port) { return neighbours_[port].take_exchange(); }
+  std::optional<clock::SyncArrival> take_sync(PortId port) { return neighbours_[port].take_sync(); }
+  clock::Bearing bearing(LocalTime now) const;  // once it is locked
 
   // With `insist`, this clock as leader moves the plant to its own time and rate, by an announced slew.
   void set_rank(LocalTime now, std::uint8_t priority, bool insist);

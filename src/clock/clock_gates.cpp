@@ -80,7 +80,8 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
 ClockStamp::Gate Clock::gate_from(LocalTime now, const Neighbour& neighbour) const {
   const StepDetector& step_detector = neighbour.step_detector();
   const unsigned flaws = flaws_of(now, neighbour);
-  if (!neighbour.is_router()) return ClockStamp::Gate(flaws, limit_after_gap(now));
+  if (!neighbour.is_router())
+    return ClockStamp::Gate(flaws, limit_after_gap(now)).sparing_wide_stamps(step_detector.blunt());
   const bool outward = follower_.ranking().reach(neighbour.peer()) <= follower_.ranking().reach(self_);
   if ((flaws & ClockStamp::void_) != 0) return ClockStamp::Gate::broken(outward, step_detector.objects(now));
   if (!neighbour.peer_watches() || !step_detector.can_vouch(now, neighbour.link()))
@@ -91,11 +92,13 @@ ClockStamp::Gate Clock::gate_from(LocalTime now, const Neighbour& neighbour) con
   // On a long link some noise is always waiting to be cleared, and there is time for testimony instead.
   const Nanos trip = to_nanos(2 * neighbour.link().one_way());
   const std::optional<Nanos> slip = partitions_.least_slip_heard(now - trip - kShortTrip);
-  const bool wary = trip < kShortTrip || step_detector.long_late() || slip;
-  // A message that was plainly less late than that slip is not the same step. Each link may be out by its
-  // blind spot.
+  // A message that was plainly less late than that slip is not the same step, however those beside it came.
+  // Each link may be out by its blind spot. Two in a row that were plainly late may be another step.
   const Nanos size = slip.value_or(0ns);
-  const Nanos negligible = std::max({ClockStamp::budget(), size / 2, size - 2 * kBluntest});
+  const Nanos smaller = std::max(size / 2, size - 2 * kBluntest);
+  const bool wary = trip < kShortTrip || step_detector.long_late() ||
+                    (slip && (step_detector.most_late() >= smaller || step_detector.saw_a_step(now)));
+  const Nanos negligible = std::max(ClockStamp::budget(), smaller);
   const LocalTime sure = wary ? step_detector.surely_through(negligible) : step_detector.through();
   const PlantTime limit = outward ? PlantTime::max() : limit_after_gap(now).value_or(PlantTime::max());
   const PlantTime through = std::min(plant_time(sure) - bound, limit);
@@ -118,7 +121,8 @@ ClockStamp::Gate Clock::gate_out(LocalTime now, Plane plane) const {
   if (best == neighbours_.end() || !best->carries(plane)) return ClockStamp::Gate(ClockStamp::void_);
   const bool vouches = best->step_detector().can_vouch(now, best->link());
   const auto limit = vouches ? std::optional(plant_time(best->link().confirmed())) : std::nullopt;
-  return checked(now, *best, ClockStamp::Gate(flaws_of(now, *best), limit));
+  return checked(now, *best, ClockStamp::Gate(flaws_of(now, *best), limit))
+      .sparing_wide_stamps(best->step_detector().blunt());
 }
 
 PlantTime Clock::confirmed_in_all_planes(LocalTime now) const {

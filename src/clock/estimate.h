@@ -11,6 +11,9 @@ namespace fabric::clock {
 // The root's oscillator, on a line that continues the root before it. Plant time is this plus the slews.
 using BaseTime = Instant<struct BaseScale>;
 
+// An interval this narrow may prove alignment, and proves the most from its middle.
+inline constexpr double kSharp = 20'000;
+
 // What another scale reads at each reading of an oscillator, and how far that may be out.
 template <class Time>
 struct Estimate {

@@ -34,7 +34,7 @@ Nanos lean_for(Nanos unsure) { return std::max(std::min(2 * (unsure - kGuess), u
 Paths paths_with_expected_leans(const Plant& plant) {
   const auto step = [&](ProcessId, const Port& port, Nanos so_far) -> std::optional<Nanos> {
     const Link& link = plant.links[port.link];
-    return link.removed ? std::nullopt : std::optional(so_far + possible_asymmetry(link) / 2);
+    return link.removed ? std::nullopt : std::optional(so_far + link.max_asymmetry / 2);
   };
   std::vector<std::optional<Nanos>> bounds(plant.processes.size());
   for (const ProcessId origin : origins_of_time(plant)) {

@@ -21,9 +21,6 @@ class Flywheel {
   const Estimate<BaseTime>& line() const { return line_; }
 
  private:
-  // An interval this narrow may prove alignment, and proves the most from its middle.
-  static constexpr double kSharp = 20'000;
-
   bool turning_ = false;
   Estimate<BaseTime> line_;  // its errors are those that a measurement must beat
 };

@@ -92,6 +92,12 @@ void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, Loca
 void Follower::turn_flywheel(LocalTime now) {
   Estimate<BaseTime> measured = timescale_.base.moved_to(now, assumed_.wander);
   measured.error = SABOTAGED("clock-follows-queues") ? 0 : measured.error + timescale_.doubt;
+  // Noise can put the measured rate thousands of ppm out. As far as its error allows, it is taken to be one
+  // that two oscillators can have.
+  const double likely = std::clamp(measured.rate, -2 * assumed_.drift, 2 * assumed_.drift);
+  if (measured.error > kSharp)
+    measured.rate =
+        std::clamp(likely, measured.rate - measured.rate_error, measured.rate + measured.rate_error);
   flywheel_.update(measured);
 }
 
@@ -133,6 +139,7 @@ void Follower::gather(LocalTime now, std::span<const Neighbour> neighbours) {
     Offer& offer = offers_.emplace_back(Offer{port, advert->timescale, direct, advert->hops});
     offer.timescale.base =
         through(neighbours[port].link().estimate(now), advert->timescale.base, assumed_.wander);
+    offer.timescale.error_of_length += neighbours[port].link().error_of_length();
     offer.timescale.detours += offer.direct ? 0 : 1;
     offer.timescale.grown_ms =
         std::min<std::int64_t>(offer.timescale.grown_ms + neighbours[port].growth() / 1ms, kMostGrowth / 1ms);
@@ -273,17 +280,21 @@ void Follower::cross_check(LocalTime now, const Offer& chosen) {
 
 void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool tenure_live) {
   // A root's time is exact by definition, so one that has only guessed it would carry the others off.
-  const bool guessing = trusted_ && flywheel_.line().error > to_double(kGuess);
-  const Nanos own_turn = turn(ranking_.as_root(self_)) + (guessing ? turn(kLastTurn) + kTurn : 0ms);
+  const auto guesses = [&](double error) { return trusted_ && error > to_double(kGuess); };
+  const Nanos by_rank = turn(ranking_.as_root(self_));
   if (tenure_live) {
     waiting_.reset();
     // Stamps bridge one change of tenure at a time, so each tenure but the first is left to spread.
     const Nanos settle = timescale_.tenure.began == timescale_.tenure.founded ? 0s : 2s;
     const bool more_central =
         !timescale_.tenure.of_hosts() && ranking_.reach(self_) < ranking_.reach(timescale_.tenure.root);
-    if (more_central && !guessing && now - joined_ >= settle + own_turn) begin_tenure(now, -1);
+    const bool guessing = guesses(flywheel_.line().error - timescale_.error_of_length);
+    if (more_central && !guessing && now - joined_ >= settle + by_rank) begin_tenure(now, -1);
     return;
   }
+  // The links' lengths count here: a root from across a long one would widen the bounds of every clock that
+  // was beside the last.
+  const Nanos own_turn = by_rank + (guesses(flywheel_.line().error) ? turn(kLastTurn) + kTurn : 0ms);
   // A neighbour that still has the time will make a better root, or soon offer one.
   const auto has_time = [now](const Neighbour& neighbour) { return neighbour.has_time(now); };
   if (!waiting_ || (!trusted_ && std::ranges::any_of(neighbours, has_time))) waiting_ = now;
@@ -326,7 +337,7 @@ void Follower::begin_tenure(LocalTime now, std::int32_t generations) {
   checker_.reset();
   hops_ = 0;
   joined_ = now;
-  timescale_.doubt = 0;
+  timescale_.doubt = timescale_.error_of_length = 0;
   timescale_.detours = timescale_.grown_ms = 0;
   timescale_.beat = {};
   beat(now, now);
@@ -377,11 +388,13 @@ Estimate<PlantTime> Follower::aim(LocalTime now) const {
 
 // The time lies both in the interval and near the course that was held before it. Well past a guess it
 // leans all the way, or media would be captured that much early, and frames that are on time would be late.
+// To lean for the links' own lengths as well would cost every route of a far site twice its distance.
 Follower::Guesswork Follower::guesswork(LocalTime now) const {
   const Estimate<BaseTime>& course = flywheel_.line();
   const double off_middle = to_double(course.value_at(now) - timescale_.base.value_at(now));
   const auto beyond_a_guess = [&](double to_edge) {
-    return lean_for(to_nanos(std::min(to_edge, course.error)) - assumed_.loosest_host);
+    return lean_for(to_nanos(std::min(to_edge, course.error) - timescale_.error_of_length) -
+                    assumed_.loosest_host);
   };
   const double error = base_error(timescale_, now);
   return {.ahead = beyond_a_guess(error + off_middle), .behind = beyond_a_guess(error - off_middle)};

@@ -35,7 +35,10 @@ bool Clock::inherit(LocalTime now, const clock::HandOverState& old) {
   custody_.number_run(old.run);
   pass_ = old.pass;
   if (!same_run || may_be_far_ahead()) return false;
-  return !old.bound || (stamp(now).bounded() && follower_.timescale().tenure.id == old.tenure);
+  if (!old.bound) return true;
+  const bool as_good =
+      ClockStamp::of({.bound = *old.bound}).narrow() ? stamp(now).narrow() : stamp(now).bounded();
+  return as_good && follower_.timescale().tenure.id == old.tenure;
 }
 
 }  // namespace fabric

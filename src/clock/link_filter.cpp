@@ -77,6 +77,7 @@ LinkFilter::LinkFilter(const Plant& plant, const Link& link, const Assumptions& 
       injected_round_trip_(2 * to_double(std::min(link.injected.a_to_b.delay, link.injected.b_to_a.delay)) *
                            (1 - assumed.drift)),
       longest_round_trip_(to_double(longest_round_trip(plant, link)) * (1 + 2 * assumed.drift)),
+      shortest_(std::min(link.a_to_b.steady, link.b_to_a.steady) > 0ns ? longest_round_trip_ : kUnknown),
       wander_(assumed.wander),
       symmetry_(injected_round_trip_, wander_) {
   restart();
@@ -257,6 +258,7 @@ LinkFilter::Verdict LinkFilter::conclude() {
   const double by_out = least_excess_.out.transit;
   const auto [least, most] = std::minmax(by_in, by_out);
   const bool stepped = opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2);
+  if (!stepped) grown_evenly_ = std::max(grown_evenly_ + 2 * least, 0.0);
   // The line that the two were measured against has aged since it last agreed.
   const double aged = 2 * rate_error_ * std::abs(to_double(disagreeing_since_ - confirmed_));
   if (stepped || !first_trip().now || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband)) {
@@ -344,6 +346,8 @@ bool LinkFilter::holds_small_step(const Pair& block) const {
   constexpr double kHarmless = 800;
   const double trip = round_trip(block) + kHarmless;
   if (trip >= floor_) return false;
+  // Jitter scatters single exchanges by more than such a step, but hardly the best of each block.
+  if (!sharp() && trip < floor_ - 2 * slack_) return true;
   const auto [low, usual] = low_and_usual({round_trips_.begin(), round_trips_.end()});
   return trip < low - 2 * (usual - low);
 }
@@ -473,6 +477,9 @@ void LinkFilter::heed_other_end(const RoundTrip& delay) {
 // The declared asymmetry is of the path as it first was.
 void LinkFilter::compare_delay(LocalTime now) {
   const Reading latest = reading(now);
+  if (!compared_) shortest_ = std::min(shortest_, told_length_);
+  shortest_ = std::clamp(latest.trip.value, 0.0, shortest_);
+  grown_evenly_ = std::clamp(latest.trip.value - shortest_, 0.0, grown_evenly_);
   heed_other_end(latest.trip);
   if (!first_trip().now && is_longer_than_stated()) {
     path_change_ = floor_ - injected_round_trip_;
@@ -501,6 +508,11 @@ double LinkFilter::asymmetry_told(const RoundTrip& trip) {
 double LinkFilter::hidden_asymmetry() const {
   const double declared = asymmetry_ + path_change_;
   return trusts_asymmetry_ ? declared : std::max(floor_ - injected_round_trip_, asymmetry_);
+}
+
+double LinkFilter::error_of_length() const {
+  const double queue = std::max(floor_ - own_length(), 0.0);
+  return std::max(hidden_asymmetry() - asymmetry_ - queue, 0.0) / 2;
 }
 
 // The best block's round trip, at the least favourable rate.

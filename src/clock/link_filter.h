@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time/rate.h"
+#include "clock/advert.h"
 #include "clock/symmetry.h"
 
 namespace fabric::clock {
@@ -79,6 +80,12 @@ class LinkFilter {
 
   // It would show a step of one audio sample.
   bool sharp() const { return blind_spot() * kSampleRate < kNanosPerSecond; }
+
+  // Its own length is the part of its round trip that is no queue. No proof takes that to be even, but a
+  // clock steers as if it were. The other end's figure is for an end that starts behind a queue.
+  double own_length() const { return shortest_ + grown_evenly_; }
+  void hear_own_length(double theirs) { told_length_ = theirs; }
+  double error_of_length() const;  // the part of the estimate's error that is gone if it is even
 
   // The neighbour's oscillator.
   Estimate<LocalTime> estimate(LocalTime now) const;
@@ -156,6 +163,9 @@ class LinkFilter {
   bool trusts_asymmetry_;       // if not, any part of the real round trip may be one way
   double injected_round_trip_;  // the least that this can measure
   double longest_round_trip_;   // any more is taken for a queue
+  double shortest_;             // round trip that either end has seen, or that the file states
+  double grown_evenly_ = 0;     // since then
+  double told_length_ = kUnknown;
   double wander_;
   Symmetry symmetry_;
   FirstTrip told_;                   // by the other end, in every Sync

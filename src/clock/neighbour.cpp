@@ -131,6 +131,8 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   const Nanos correction = message.correction - to_nanos(drift_ * to_double(message.correction));
   next_sync_.received_before = std::exchange(next_sync_.received, {{message.sequence, arrived - correction}});
   arrivals_.put(*next_sync_.received);
+  sync_ = {message.sequence, arrived};
+  held_ = correction;
   const bool follows_loss = follows_lost_syncs(next_sync_);
   sync_heard_ = now;
   if (follows_gap(next_sync_)) gap_ = {next_sync_.received_before->time, arrived};
@@ -167,6 +169,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
 
 void Neighbour::on_advert(const Advert& advert, LocalTime arrived) {
   advert_ = advert;
+  link_.hear_own_length(advert.own_length);
   if (advert.has_time) kept_objection_ = advert.objection;
   advert_arrived_ = arrived;
 }
@@ -275,8 +278,10 @@ std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossi
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
   latest_trip_ = (in->here - out_.here) - (in->there - out_.there);
-  round_trip_ = {latest_trip_, in->here - in->there - latest_trip_ / 2, *in};
-  return link_.add(*in, out_);
+  const LinkFilter::Verdict verdict = link_.add(*in, out_);
+  exchange_ = {latest_trip_, in->here - in->there, held_,
+               link_.ready() && verdict == LinkFilter::Verdict::agreed};
+  return verdict;
 }
 
 void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
@@ -312,6 +317,7 @@ void Neighbour::send_sync(LocalTime now, Haste haste) {
 void Neighbour::announce(Advert advert, Objection objection, bool urgent) {
   advert.objection = objection;
   advert.returned_objection = kept_objection_;
+  advert.own_length = link_.own_length();
   next_sync_.advert = urgent ? std::nullopt : std::optional(advert);
   if (urgent) send(++announce_sequence_, advert, 0);
 }

@@ -4,19 +4,13 @@
 #include <utility>
 
 #include "base/io/io.h"
+#include "clock/exchange.h"
 #include "clock/link_filter.h"
 #include "clock/ptp.h"
 #include "clock/ranking.h"
 #include "clock/step_detector.h"
 
 namespace fabric::clock {
-
-struct Exchange {
-  Nanos round_trip;
-  Nanos tilt;  // half of the way in less the way out. It includes the oscillators' offset
-  Crossing in;
-  Nanos seeming_tilt{0};  // the same by the two ends' plant times, where both have one
-};
 
 // A link that has agreed on nothing for this long is measured afresh.
 inline constexpr Nanos kLinkTimeout = 1s;
@@ -107,7 +101,8 @@ class Neighbour {
   void on_comparison(LocalTime now, bool accord) { step_detector_.on_comparison(now, accord); }
   bool carries(Plane plane) const { return planes_.has(plane); }
   Objection returned_objection() const { return advert_.returned_objection; }
-  std::optional<Exchange> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
+  std::optional<Exchange> take_exchange() { return std::exchange(exchange_, std::nullopt); }
+  std::optional<SyncArrival> take_sync() { return std::exchange(sync_, std::nullopt); }
 
   // How early an inward message was that completed no exchange. Each is given out once.
   std::optional<Nanos> take_early() { return std::exchange(early_, std::nullopt); }
@@ -208,7 +203,9 @@ class Neighbour {
   Recent arrivals_{8};
   Crossing out_;
   int out_uses_left_ = 0;
-  std::optional<Exchange> round_trip_;
+  std::optional<Exchange> exchange_;
+  std::optional<SyncArrival> sync_;
+  Nanos held_{0};  // the correction in its latest Sync
   std::optional<Nanos> early_;
   Nanos latest_trip_{0};
   bool unanswered_ = false;  // a Sync that should have reached it has not

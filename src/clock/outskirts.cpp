@@ -9,7 +9,8 @@ namespace {
 
 bool has_offset_under(const Plant& plant, ProcessId node, Nanos offset) {
   return std::ranges::any_of(plant.processes[node].destinations, [&](DestinationId id) {
-    return plant.destinations[id].link_offset < offset && plant.destinations[id].has_several_levels();
+    return plant.destinations[id].times().shortest_from(plant.edition.made) < offset &&
+           plant.destinations[id].has_several_levels();
   });
 }
 

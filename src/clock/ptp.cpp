@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 294, 0, -6}, {0x8, 44, 2, -6}, {0xB, 242, 5, -4}, {0xC, 286, 5, 127}};
+constexpr Kind kKinds[] = {{0x0, 302, 0, -6}, {0x8, 44, 2, -6}, {0xB, 250, 5, -4}, {0xC, 286, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -226,6 +226,7 @@ void timescale_layout(Codec& codec, Is<Timescale> auto& timescale) {
   codec.error(timescale.base.error);
   codec.rate(timescale.base.rate_error);
   codec.error(timescale.doubt);
+  codec.error(timescale.error_of_length);
   codec.template number<2>(timescale.detours);
   codec.template number<2>(timescale.grown_ms);
 }
@@ -259,6 +260,7 @@ void extension_layout(Codec& codec, Is<Advert> auto& advert) {
     codec.error(objection->doubt);
     codec.template number<1>(objection->witness);
   }
+  codec.error(advert.own_length);
 }
 
 template <class Codec>

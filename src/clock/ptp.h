@@ -54,7 +54,7 @@ inline const Advert* advert_of(const Message& message) {
   return sync != nullptr && sync->advert ? &*sync->advert : std::get_if<Advert>(&message.body);
 }
 
-using Buffer = std::array<std::uint8_t, 296>;
+using Buffer = std::array<std::uint8_t, 304>;
 
 Bytes write(const Message& message, Buffer& buffer);
 

@@ -10,6 +10,11 @@ constexpr double kShortestSpan = 60e6;
 constexpr double kLongestSpan = 250e6;
 constexpr double kGentleRate = 500e-6;
 
+// A clock that turns faster stretches a frame's sound against its picture. So one that captures does not
+// chase the middle of a wide interval, which noise throws about, unless its media cannot bear the gap. Once
+// the interval is narrow again, this much is still made up gently, which keeps two-clock sound muted for 2 s.
+constexpr double kLeftOver = 1e6;
+
 // An error this large has already made the media late, and comes only from a fault of the same size.
 constexpr double kBeyondRepair = 10e6;
 
@@ -39,7 +44,7 @@ LocalTime SlewedClock::local_time(PlantTime time) const {
   return plant_time(local) < time ? local + 1ns : local;
 }
 
-bool SlewedClock::turn_to(const Estimate<PlantTime>& target) {
+bool SlewedClock::turn_to(const Estimate<PlantTime>& target, std::optional<double> noise) {
   const PlantTime shown = plant_time(target.at);
   const double gap = to_double(target.value - shown);
   const bool jumps = set() && std::abs(gap) - target.error > kBeyondRepair;
@@ -49,7 +54,13 @@ bool SlewedClock::turn_to(const Estimate<PlantTime>& target) {
     push({target});
     return jumps;
   }
-  const double correction = std::clamp(gap, -kBeyondRepair, kBeyondRepair);
+  if (noise && target.error > kSharp) {
+    scatter_ = std::max(to_double(kGuess), 2 * *noise);
+  } else if (std::abs(gap) > kLeftOver || std::abs(gap) < kSharp) {
+    scatter_ = 0;
+  }
+  const double most = std::clamp(std::abs(gap) - scatter_, kGentleRate * kLongestSpan, kBeyondRepair);
+  const double correction = std::clamp(gap, -most, most);
   push({{target.at, shown, target.rate},
         correction,
         std::clamp(std::abs(correction) / kGentleRate, kShortestSpan, kLongestSpan)});

@@ -20,8 +20,9 @@ class SlewedClock {
   };
 
   // Until the first call it shows the oscillator. `target` is where it should be now. Returns whether it
-  // jumped, which it does only if all of the target's interval is far away.
-  bool turn_to(const Estimate<PlantTime>& target);
+  // jumped, which it does only if all of the target's interval is far away. A clock that captures
+  // says how far noise and queues may have thrown the target.
+  bool turn_to(const Estimate<PlantTime>& target, std::optional<double> noise);
 
   bool set() const { return count_ > 0; }
   PlantTime plant_time(LocalTime local) const;
@@ -41,6 +42,7 @@ class SlewedClock {
   std::array<Leg, kLegs> legs_;
   std::size_t newest_ = 0;
   std::size_t count_ = 0;
+  double scatter_ = 0;  // so much of a gap may be the work of noise, and not of a step
   std::uint64_t steps_ = 0;
 };
 

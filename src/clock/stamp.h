@@ -28,6 +28,7 @@ namespace fabric {
 struct ClockStamp {
   static constexpr std::size_t kBytes = 11;
   static constexpr Nanos kBoundUnit = 100ns;
+  static constexpr unsigned kWidestNarrow = 202;  // the code for 25 us: see stamp.cpp
   static constexpr unsigned kNoBound = 255;
   static constexpr unsigned kPassMask = 0x7FFF;
   static constexpr int kTimeShift = 16;  // confirmed-through counts units of 65.5 us, and wraps
@@ -53,6 +54,15 @@ struct ClockStamp {
     // had no break.
     static Gate broken(bool outward, bool objects);
 
+    // The same gate, for a source's own link whose noise could hide a step of one sample. A wide bound counts
+    // that noise and serves only tolerances, so the confirmation of such a stamp passes, as thin. No bound
+    // counts the noise of a link between routers.
+    Gate sparing_wide_stamps(bool spares) const {
+      Gate gate = *this;
+      gate.spares_wide_ = spares;
+      return gate;
+    }
+
     bool open() const { return flaws_ == 0 && !limits_ && !breaks_; }
     bool interrupts() const { return breaks_ || (flaws_ >> kTimeBits & void_) != 0; }
 
@@ -60,9 +70,10 @@ struct ClockStamp {
       std::uint32_t confirmation = boost::endian::load_big_u24(&stamp[8]);
       if (limits_ && lead(confirmation, limit_) > 0)
         confirmation = confirmation >> kTimeBits << kTimeBits | limit_;
-      if (breaks_) [[unlikely]]
+      const bool spared = spares_wide_ && stamp[6] > kWidestNarrow;
+      if (breaks_ && !spared) [[unlikely]]
         confirmation = with_break(confirmation);
-      boost::endian::store_big_u24(&stamp[8], confirmation | flaws_);
+      boost::endian::store_big_u24(&stamp[8], confirmation | (spared ? thin << kTimeBits : flaws_));
     }
 
    private:
@@ -73,6 +84,7 @@ struct ClockStamp {
     bool limits_ = false;
     bool breaks_ = false;
     bool outward_ = false;
+    bool spares_wide_ = false;
   };
 
   struct Fields {
@@ -86,8 +98,9 @@ struct ClockStamp {
   };
   static ClockStamp of(const Fields& fields);
 
-  // What two clocks' bounds may sum to.
-  static Nanos budget();
+  // What two clocks' bounds may sum to: to prove one sample or a wider `tolerance`, or for a pair that
+  // is placed `by_arrival`.
+  static Nanos budget(Nanos tolerance = 0ns, bool by_arrival = false);
 
   std::array<std::uint8_t, kBytes> bytes{};
 
@@ -113,6 +126,7 @@ struct ClockStamp {
   unsigned breaks() const { return bytes[8] >> (kBreaksShift - 16); }
   bool has(Flaw flaw) const { return (bytes[8] >> (kTimeBits - 16) & flaw) != 0; }
   bool bounded() const { return bytes[6] != kNoBound; }
+  bool narrow() const { return bytes[6] <= kWidestNarrow; }  // enough to have a part in proving one sample
   bool assumed() const { return (bytes[0] & 0x80) != 0; }
   unsigned run() const { return run_of(claim()); }
 
@@ -125,7 +139,7 @@ struct ClockStamp {
 };
 
 // Whether some two of a route's nodes would have bounds that sum to more than two clocks may.
-bool has_clocks_too_wide(const Plant& plant, std::span<const FlowId> route,
+bool has_clocks_too_wide(const Plant& plant, std::span<const FlowId> route, Nanos tolerance,
                          const std::function<Nanos(ProcessId)>& bound_of);
 
 // The stamps on the packets of one frame of one essence, summed up. Small and trivially copyable.
@@ -181,7 +195,7 @@ enum class Agreement : std::uint8_t {
   proven,
   assumed,      // one of them is a foreign stream
   unconfirmed,  // a later packet may still prove it
-  too_wide,     // the bounds sum to more than one sample, or the timescales differ
+  too_wide,     // the bounds sum to more than their budget, or the timescales differ
 };
 
 // What the stamps that reach one node have said about every sender's clock.
@@ -193,7 +207,10 @@ class ClockLedger {
  public:
   explicit ClockLedger(const Plant& plant);
 
-  void take_edition(const Plant& plant) { clocks_.resize(plant.processes.size()); }
+  void take_edition(const Plant& plant) {
+    clocks_.resize(plant.processes.size());
+    wide_clocks_.resize(plant.processes.size());
+  }
 
   // Call at every wake-up. A stamp's time wraps, and is taken to be near this.
   void advance(PlantTime now) { now_ = epoch_ns(now) >> ClockStamp::kTimeShift; }
@@ -215,18 +232,28 @@ class ClockLedger {
 
   // `a` and `b` cover media captured by `end`. With `a` for both, it tells proven from assumed.
   // With `suspect`, a link on the way from either slipped at about that time.
+  // With a `tolerance`, it is that which is proven, and not one sample. `by_arrival` is accepts_arrival() of
+  // their flows.
   Agreement judge(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
-                  bool suspect = false) const {
-    if (!a.shares_clock(b)) return judge_two_clocks(a, b, start, end, suspect);
+                  bool suspect = false, Nanos tolerance = 0ns, bool by_arrival = false) const {
+    if (!a.shares_clock(b)) return judge_two_clocks(a, b, start, end, suspect, tolerance, by_arrival);
     return (a.claim_ | b.claim_) >> 63 != 0 ? Agreement::assumed : Agreement::proven;
   }
 
   // Whether both planes have confirmed the span's clock, and no link in either objects just now.
   bool is_doubly_confirmed(const StampSpan& span, PlantTime start, PlantTime end) const;
 
+  // The most by which two essences that agree can have been captured apart.
+  Nanos most_apart(const StampSpan& a, const StampSpan& b, PlantTime start) const;
+
   // Whether that plane has brought any confirmation that the span's clock was confirmed `beyond` its capture.
   bool has_confirmation(const StampSpan& span, PlantTime start, PlantTime end, Nanos beyond,
                         Plane plane) const;
+
+  // Whether what that plane has brought confirms the two clocks against each other. It does not if one's
+  // confirmation crossed a failed link that the other's did not.
+  bool confirms_alike(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
+                      Plane plane) const;
 
  private:
   using ByPlane = std::array<std::int64_t, 2>;
@@ -242,6 +269,8 @@ class ClockLedger {
   struct Record {
     std::array<Confirmations, 4> runs;  // by the low bits of the run
     ByPlane objected{};                 // when, unless a later confirmation has had no objection
+    std::int64_t widest_through = 0;    // of wide stamps: what the latest confirmed, and its bound
+    unsigned widest = 0;
   };
 
   // Of one essence's frame, as masks of planes.
@@ -253,11 +282,17 @@ class ClockLedger {
 
   void note_news(ProcessId node, const ClockStamp& stamp, Plane plane);
   Agreement judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
-                             bool suspect) const;
-  Standing standing(const StampSpan& span, PlantTime start, PlantTime end) const;
+                             bool suspect, Nanos tolerance, bool by_arrival) const;
+  static Nanos summed_bounds(const StampSpan& a, const StampSpan& b);
+  static Standing standing(std::span<const Record> records, const StampSpan& span, PlantTime start,
+                           PlantTime end);
+  Standing loose_standing(const StampSpan& span, PlantTime start, PlantTime end) const;
 
   std::int64_t now_ = 0;
   std::vector<Record> clocks_;
+
+  // A wide stamp may have missed a step as large as its bound, so it must confirm no claim to one sample.
+  std::vector<Record> wide_clocks_;
   std::array<std::pair<ProcessId, ClockStamp>, 2> last_;
 };
 

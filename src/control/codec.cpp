@@ -296,8 +296,8 @@ void encode(const Withdrawal& withdrawal, pb::Withdrawal& out) {
   out.set_key(withdrawal.key);
   out.set_due(epoch_ns(withdrawal.due));
   out.set_entry(withdrawal.entry);
-  out.set_new_frame(withdrawal.new_frame.value);
   append_flows(*out.mutable_flows(), withdrawal.flows);
+  out.set_new_frame(withdrawal.new_frame.value);
 }
 
 void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {

@@ -10,6 +10,9 @@ namespace {
 // longer than this only buries it.
 constexpr Nanos kPromptAnswer = 50ms;
 
+// Cuts that come closer together than this share a report. It is a quarter of a frame at 60 a second.
+constexpr Nanos kBetweenCutReports = 4ms;
+
 // What `live` has to spare of its 3 s.
 constexpr Nanos kHarmlessLoss = 250ms;
 
@@ -63,6 +66,7 @@ void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   // A second answer to one report is a copy, and says nothing of how long the way is.
   if (std::exchange(replica->answered, *asked) != *asked) replica->round_trip = steady - *asked;
   replica->heard = steady;
+  replica->wants_cuts = grant.wants_cuts();
   if (grant.lease()) replica->lease_ends = *asked + (SABOTAGED("endless-lease") ? 1h : timing::kLease);
   if (is_back) report_by(steady);
 }
@@ -96,6 +100,18 @@ void Contacts::report_by(SteadyTime time) {
     const Nanos silence = replica.awaited_since > replica.heard ? clock_.now() - replica.awaited_since : 0ns;
     const Nanos behind = std::max(std::max(replica.round_trip, silence) - kPromptAnswer, 0ns);
     replica.next_report = std::min(replica.next_report, std::max(time, replica.reported + behind));
+  }
+}
+
+// A far replica gets it as promptly as a near one, but one whose answer is overdue gets fewer.
+void Contacts::report_cut_by(SteadyTime time) {
+  for (Replica& replica : replicas_) {
+    const bool overdue = replica.awaited_since > replica.heard &&
+                         clock_.now() - replica.awaited_since > replica.round_trip + kPromptAnswer;
+    if (!replica.wants_cuts || is_unanswering(replica) || replica.round_trip > timing::kLease) continue;
+    replica.next_report =
+        std::min(replica.next_report,
+                 std::max(time, replica.reported + (overdue ? kPromptAnswer : kBetweenCutReports)));
   }
 }
 

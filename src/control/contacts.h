@@ -23,6 +23,7 @@ class Contacts {
     SteadyTime next_report;
     SteadyTime reported;
     SteadyTime awaited_since;  // when the first report since `heard` was sent
+    bool wants_cuts = false;
   };
 
   Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now);
@@ -44,6 +45,9 @@ class Contacts {
 
   // A replica that has fallen behind gets it later, though within the period.
   void report_by(SteadyTime time);
+
+  // A destination has cut. Only the replicas that have asked hear of it before their next report.
+  void report_cut_by(SteadyTime time);
 
   // Calls `send(replica, report)` for each replica that is due a report, and returns when the next is.
   template <class Send>

@@ -65,7 +65,7 @@ struct Undrain {
 
 struct NewEdition {
   std::string summary;
-  std::string catalog;        // the next one; empty if nothing is to change
+  std::string catalog;        // what changes in it; empty if nothing is to change
   std::uint64_t running = 0;  // the digest of the one before
   Judgement judged;
 };

@@ -15,6 +15,9 @@ struct Losses {
   bool operator==(const Losses&) const = default;
 };
 
+// By plane, within timing::kSpellWindow: the most that any of a route's paths has had.
+using LossSpellCounts = std::array<std::uint8_t, std::size(kPlanes)>;
+
 // What a node says of one destination's latest frame.
 struct Observation {
   Flows active;
@@ -23,8 +26,10 @@ struct Observation {
   Alignment alignment = Alignment::none;
   Protection protection = Protection::none;
   Losses losses;
-  PlaneSet carriers;    // the others have been losing or delaying its media for a while
-  bool unsent = false;  // its plain RTP is not leaving the host
+  PlaneSet carriers;            // the others have been losing or delaying its media for a while
+  bool unsent = false;          // its plain RTP is not leaving the host
+  std::uint32_t within_us = 0;  // if it is `bounded`
+  LossSpellCounts loss_spells{};
 
   bool operator==(const Observation&) const = default;
 };

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "control/timeline.h"
+#include "plant/channel_map.h"
 
 namespace fabric {
 
@@ -28,11 +29,12 @@ inline std::vector<std::string> source_names(const Plant& plant, DestinationId d
     if (!is_flow(route[level])) continue;
     const SourceId source = plant.flow_sources[route[level]];
     const auto flows = plant.source_levels.flows(source);
-    const auto flow = std::ranges::find(flows, route[level]);
+    const auto flow = std::ranges::find(flows, whole_flow(route[level]));
     names[level] = flow == flows.end() ? kUnknownSource  // a change to the plant has removed it
                                        : source_name(plant.sources[source].name,
                                                      plant.source_levels.names(source), flow - flows.begin(),
-                                                     plant.destinations[destination].levels[level].name);
+                                                     plant.destinations[destination].levels[level].name) +
+                                             channels_suffix(route[level]);
   }
   return names;
 }

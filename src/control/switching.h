@@ -36,11 +36,22 @@ class MediaAccess {
     return complete(destination, flow, frame);
   }
 
-  // The destination's first frame not yet written.
+  // Whether that part is here, and so are those of the next frames that a repair could not mend in time.
+  virtual bool is_secure(DestinationId destination, FlowId flow, FrameNumber frame) const {
+    return complete(destination, flow, frame);
+  }
+
+  // The destination's next frame to be written.
   virtual FrameNumber next_frame(DestinationId destination) const = 0;
+
+  // The frame after its last that was written: before next_frame(), if a stall has left some out.
+  virtual FrameNumber unwritten_from(DestinationId destination) const { return next_frame(destination); }
 
   // Of a held flow, by which planes have lately delivered all of it in time.
   virtual Protection protection(DestinationId destination, FlowId flow) const = 0;
+
+  // How often a held flow's path in that plane has lost packets, within timing::kSpellWindow.
+  virtual std::size_t loss_spells(FlowId /*flow*/, Plane /*plane*/) const { return 0; }
 
   // The planes that are not known to lose or delay a held flow.
   virtual PlaneSet carriers(DestinationId /*destination*/, FlowId /*flow*/) const { return {}; }
@@ -55,7 +66,6 @@ class MediaAccess {
   virtual Nanos write_ahead() const { return kWriteAhead; }
   virtual bool is_swamped() const { return false; }
   virtual bool is_giving_up_a_plane() const { return false; }  // for want of CPU time
-  virtual bool keeps_losing_packets() const { return false; }  // and so has to ask for them again
 
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;
@@ -87,6 +97,9 @@ class Switcher {
   // Whether a take would cut on this frame, which is due, but for media or an entry that should be about to
   // come.
   virtual bool awaits_take(DestinationId /*destination*/, FrameNumber /*frame*/) { return false; }
+
+  // Likewise, but for media alone.
+  virtual bool lacks_media(DestinationId /*destination*/, FrameNumber /*frame*/) { return false; }
 
   // Whether a replica with a quorum has been heard to keep the same date as this node. Until it first has,
   // the node has no routes.

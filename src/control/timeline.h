@@ -171,12 +171,12 @@ inline Flows wanted_at(const Timeline& timeline, FrameNumber frame) {
   return flows;
 }
 
-constexpr PlantTime due_at(const Destination& destination, FrameNumber frame) {
-  return frame_due(frame, destination.rate, destination.link_offset);
+inline PlantTime due_at(const Destination& destination, FrameNumber frame) {
+  return destination.times().due(frame);
 }
 
-constexpr FrameNumber first_due(const Destination& destination, PlantTime time) {
-  return first_frame_due(time, destination.rate, destination.link_offset);
+inline FrameNumber first_due(const Destination& destination, PlantTime time) {
+  return destination.times().first_due(time);
 }
 
 }  // namespace fabric

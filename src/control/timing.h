@@ -47,6 +47,26 @@ inline constexpr Nanos kHintLife = 500ms;
 // offset admits, and time for a big salvo's backfill.
 constexpr Nanos prefetch(Nanos link_offset) { return std::max<Nanos>(300ms, 2 * link_offset + 200ms); }
 
+// Arming. The wait counts from when the media should have come. It outlasts a stall, which is 250 ms at most,
+// and ends while the hints still hold the media.
+inline constexpr Nanos kArmingWait = 300ms;
+static_assert(kArmingWait + kHintWait < kHintLife);
+// An armed salvo's frame is named late, and would otherwise have to wait for what its nodes write ahead too.
+constexpr Nanos hint_wait(bool armed) { return armed ? kArmingWait : kHintWait; }
+inline constexpr Nanos kLeastArmingWait = 40ms;  // for a salvo that has spent its wait behind another
+// A salvo that requires all is armed again until a dead node or source would be known as such.
+inline constexpr Nanos kArmingAll = 1200ms;
+// A take is refused for want of a path only once the path has been down for this long. A burst of loss or a
+// stall takes a link down too, and an operator's next take must not wait long behind this one.
+inline constexpr Nanos kPathPatience = 500ms;
+
+// Doubt of a forecast. Trouble within kSpell is one event, and a second event shows that it is no accident.
+inline constexpr Nanos kSpell = 1s;
+inline constexpr Nanos kBriefDoubt = 5s;
+inline constexpr Nanos kLastingDoubt = 60s;
+inline constexpr Nanos kDoubtfulStall = 40ms;  // past its margin: it costs more than arming does
+inline constexpr Nanos kDoubtfulChange = 4ms;  // in a link's delay: more than a calm margin covers
+
 // Takes that miss.
 inline constexpr Nanos kMissRepeat = 25ms;  // at first: a node's reports of one grow rarer
 inline constexpr Nanos kRescheduleLead =
@@ -99,5 +119,7 @@ inline constexpr Nanos kLossWindow = 10s;
 inline constexpr Nanos kLossRecovery = 4s;
 inline constexpr Nanos kLateFrame = 20ms;        // a frame that is written later than this counts as lost
 inline constexpr Nanos kLongestCatchUp = 200ms;  // one stall leaves fewer late frames than fill this
+// A plane's spells of loss are counted over this, so that a burst a minute shows as several.
+inline constexpr Nanos kSpellWindow = 5min;
 
 }  // namespace fabric::timing

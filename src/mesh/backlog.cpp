@@ -11,13 +11,21 @@ void Backlog::keep(LocalTime now, const BufferHold& hold) {
   const auto lately =
       std::find_if(kept_.rbegin(), kept_.rbegin() + std::min(kCompared, std::ssize(kept_)), is_same);
   if (lately - kept_.rbegin() == std::min(kCompared, std::ssize(kept_)))
-    kept_.push_back({hold, now, next_, packets_});
+    kept_.push_back({hold, now, next_, packets_, bytes_});
 }
 
 void Backlog::expire(LocalTime now, std::uint64_t most) {
-  while (!kept_.empty() && abs(now - kept_.front().time) > retention_) kept_.pop_front();
-  while (kept_.size() > 1 && packets_ - kept_[1].packets_before >= most) kept_.pop_front();
-  oldest_ = kept_.empty() ? next_ : kept_.front().first;
+  while (!kept_.empty() && (abs(now - kept_.front().time) > retention_ ||
+                            (kept_.size() > 1 && packets_ - kept_[1].packets_before >= most))) {
+    Kept& old = past_use_.emplace_back(std::move(kept_.front()));
+    old.time = std::min(now, old.time + retention_);
+    kept_.pop_front();
+  }
+  const std::uint64_t in_use = kept_.empty() ? bytes_ : kept_.front().bytes_before;
+  while (!past_use_.empty() && (abs(now - past_use_.front().time) >= grace_ ||
+                                in_use - past_use_.front().bytes_before > kMostBytesPastUse))
+    past_use_.pop_front();
+  oldest_ = !past_use_.empty() ? past_use_.front().first : kept_.empty() ? next_ : kept_.front().first;
 }
 
 void Backlog::grow() {

@@ -11,14 +11,21 @@
 
 namespace fabric {
 
+// After a stall, a node still writes frames that are up to this late, so that a recording has no gap.
+inline constexpr Nanos kLatestFrame = 100ms;
+
 class Backlog {
  public:
+  // Media is kept for a `grace` past its use, for the takes of a node that wakes late, as far as this much
+  // memory goes.
+  static constexpr std::uint64_t kMostBytesPastUse = 16 << 20;
+
   // The end of one stream's chain. It lives beside the stream's other forwarding state.
   struct Chain {
     std::uint64_t newest = 0;
   };
 
-  explicit Backlog(Nanos retention) : retention_(retention) {}
+  explicit Backlog(Nanos retention, Nanos grace = 0ns) : retention_(retention), grace_(grace) {}
 
   void lengthen(Nanos retention) { retention_ = std::max(retention_, retention); }
 
@@ -35,6 +42,7 @@ class Backlog {
     prefetch<true>(&entries_[(next_ + 16) & mask_], 1);
     chain.newest = next_++;
     packets_ += run.count;
+    bytes_ += run.size();
   }
 
   // Forgets what is too old. Past `most` packets it forgets the oldest too: after a stall, media that came
@@ -61,6 +69,7 @@ class Backlog {
     LocalTime time;
     std::uint64_t first;
     std::uint64_t packets_before;
+    std::uint64_t bytes_before;
   };
 
   // Visits a chain from its newest entry, for as long as `visit` returns true.
@@ -73,8 +82,11 @@ class Backlog {
   std::uint64_t oldest_ = 1;
   std::uint64_t next_ = 1;
   std::uint64_t packets_ = 0;  // ever added
+  std::uint64_t bytes_ = 0;    // likewise
   Nanos retention_;
+  Nanos grace_;
   std::deque<Kept> kept_;
+  std::deque<Kept> past_use_;  // before those, each with the time at which it came to be
   std::vector<Run> found_;
 };
 

@@ -1,6 +1,9 @@
 #include "mesh/big_runs.h"
 
+#include <numeric>
+
 #include "mesh/run_packer.h"
+#include "mesh/share_out.h"
 
 namespace fabric {
 
@@ -26,7 +29,11 @@ void BigRuns::send(const Parcel& parcel) {
 
 void BigRuns::send() {
   if (parcels_.empty()) return;
-  io_.spread(parcels_.size(), [this](std::size_t number) { send(parcels_[number]); });
+  const auto bytes_of = [](const Parcel& parcel) {
+    return std::transform_reduce(parcel.runs.begin(), parcel.runs.end(), std::size_t{0}, std::plus(),
+                                 std::mem_fn(&Run::size));
+  };
+  share_out(io_, parcels_, bytes_of, [this](const Parcel& parcel) { send(parcel); });
   parcels_.clear();
   holds_.clear();
 }

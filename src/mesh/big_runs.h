@@ -7,7 +7,8 @@
 
 namespace fabric {
 
-// They wait for no slot, since they fill batches without, and would only leave the cache meanwhile.
+// A router does not keep them for its slot, since they fill batches without, and would only leave the cache
+// meanwhile.
 class BigRuns {
  public:
   struct Way {

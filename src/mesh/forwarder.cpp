@@ -1,29 +1,15 @@
 #include "mesh/forwarder.h"
 
-#include "base/io/sabotage.h"
 #include "base/time/rate.h"
 #include "plant/timing.h"
 
 namespace fabric {
-namespace {
-
-// One salvo's joins reach a router within about this, and need only one answer from upstream.
-constexpr Nanos kSameRequest = 4ms;
-constexpr Nanos kSameRepair = 2ms;  // under the time between a node's tries
-
-constexpr std::size_t kMaxRequests = 1 << 16;  // waiting on one port
-
-std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
-  return static_cast<std::uint64_t>(std::chrono::duration<double>(time).count() *
-                                    static_cast<double>(bits_per_second) / 8);
-}
-
-}  // namespace
 
 Forwarder::Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks, Joins& joins,
                      LocalTime now)
-    : backlog_(0ns),
+    : backlog_(0ns, kLatestFrame),
       keepers_(self, paths),
+      paths_(paths),
       trunks_(trunks),
       joins_(joins),
       plant_(&plant),
@@ -56,39 +42,6 @@ void Forwarder::take_edition(LocalTime now, const Plant& plant) {
   }
 }
 
-void Forwarder::forward_backlog(LocalTime now, const Run& run, const BufferHold& hold) {
-  const StreamId stream = run.stream;
-  backlog_.keep(now, hold);
-  backlog_.add(fanouts_[stream].chain, run, false);
-  for (PortMask ports = asked_[stream].ports & fanouts_[stream].ports; ports != 0; ports &= ports - 1) {
-    const PortId port = std::countr_zero(ports);
-    if (has_room(port)) {
-      trunks_.backlog(port).add(run);
-    } else {
-      defer(downstreams_[port], run);
-    }
-  }
-}
-
-// Several upstream links can fill a downstream one, so relayed backfill waits its turn like any other.
-void Forwarder::defer(Downstream& downstream, const Run& run) {
-  Request* last = downstream.requests.empty() ? nullptr : &downstream.requests.back();
-  if (last != nullptr && last->stream == run.stream && last->range.count != 0 &&
-      last->range.count < PacketRange::kLongest - run.count &&
-      last->range.offset(run.first) == last->range.count) {
-    last->range.count += run.count;
-  } else if (downstream.requests.size() < kMaxRequests) {
-    downstream.requests.push_back({run.stream, {run.first, run.count}, downstream.drained_at});
-    downstream.deferred.add(run.stream);
-  } else {
-    ++requests_expired_;
-  }
-}
-
-bool Forwarder::has_room(PortId port) const {
-  return trunks_.bytes_sent(port) < downstreams_[port].allowance || SABOTAGED("backfill-floods");
-}
-
 // A message that a later one has overtaken may still add a stream, since the next hello removes it if need
 // be.
 void Forwarder::on_message(LocalTime now, PortId port, const wire::TrunkMessage& message) {
@@ -99,12 +52,32 @@ void Forwarder::on_message(LocalTime now, PortId port, const wire::TrunkMessage&
     }
     if (message.has_hello()) on_restatement(port, message.hello());
   }
-  for (const wire::Want& want : message.wants()) on_want(now, port, want);
+  if (!is_repeat(now, downstream, message.number())) {
+    for (const wire::Want& want : message.wants()) on_want(now, port, want);
+  }
+  for (const StreamId stream : message.resumed()) {
+    if (relays_ && stream < streams_.count() && joins_.comes_from(stream, port)) await_resumed(now, stream);
+  }
   if (message.wants_size() > 0) downstream.sequence = std::max(downstream.sequence, message.sequence());
-  if (message.rejoin() == 0) return;
+  if (message.number() == 0) return;
   wire::TrunkMessage reply;
-  reply.set_rejoined(message.rejoin());
-  trunks_.send(port, Lane::urgent, reply);  // ahead of the backfill
+  reply.set_answered(message.number());
+  // Ahead of any backfill. The answer to leaves alone need wake nobody.
+  trunks_.send(port, message.wants_size() == 0 && message.leaves_size() > 0 ? Lane::live : Lane::urgent,
+               reply);
+}
+
+// Not for long, since a neighbour that restarts numbers its messages afresh.
+bool Forwarder::is_repeat(LocalTime now, Downstream& downstream, std::uint32_t number) {
+  constexpr std::size_t kMostNumbers = 256;
+  if (number == 0) return false;
+  auto& numbers = downstream.numbers;
+  while (numbers.size() >= kMostNumbers ||
+         (!numbers.empty() && abs(now - numbers.front().first) > backfill::kAtOnce))
+    numbers.pop_front();
+  if (std::ranges::any_of(numbers, [&](const auto& each) { return each.second == number; })) return true;
+  numbers.emplace_back(now, number);
+  return false;
 }
 
 bool Forwarder::may_carry(StreamId stream, PortId port) const {
@@ -122,35 +95,28 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
     return;
   }
   subscribe(port, stream);
-  const PacketRange range{want.first(), want.count(), want.repair()};
+  const Nanos trip = std::min<Nanos>(want.trip_ms() * 1ms + joins_.round_trip_of(port), longest_round_trip());
+  const PacketRange range{want.first(), want.count(), want.repair(), static_cast<std::uint16_t>(trip / 1ms)};
   if (relays_ && !joins_.joined(stream)) {
-    join_upstream(now, stream, want.has_first() ? std::optional(range.first) : std::nullopt, port_bit(port));
+    join_upstream(now, stream, want.has_first() ? std::optional(range) : std::nullopt, port_bit(port));
   } else if (want.has_first() && !downstream.deferred.has(stream)) {
     if (!range.repair || !is_queued(port, stream, range)) downstream.requests.push_back({stream, range, now});
   }
 }
 
-// A node asks again and again for backfill that is waiting its turn, and second answers would hold up later
-// joins.
-bool Forwarder::is_queued(PortId port, StreamId stream, PacketRange repair) const {
-  return std::ranges::any_of(downstreams_[port].requests, [&](const Request& each) {
-    return each.stream == stream && !each.range.repair && each.range.contains(repair.first);
-  });
-}
-
-void Forwarder::join_upstream(LocalTime now, StreamId stream, std::optional<std::uint32_t> first,
+void Forwarder::join_upstream(LocalTime now, StreamId stream, std::optional<PacketRange> past,
                               PortMask waiting) {
   keepers_.note(streams_.flow(stream), streams_.plane(stream));
-  joins_.join(stream, first);
+  past ? joins_.join(stream, past->first, past->trip_ms) : joins_.join(stream, std::nullopt);
   await(now, stream, waiting);
-  if (first) asked_[stream].range = PacketRange{*first};
+  asked_[stream].range = past;
 }
 
 void Forwarder::join_early(LocalTime now, StreamId stream, std::uint32_t first) {
   joined_early_.emplace_back(now, stream);
   ++expected_[stream];
   if (!joins_.joined(stream)) {
-    join_upstream(now, stream, first, 0);
+    join_upstream(now, stream, PacketRange{first}, 0);
     ++early_joins_;
   } else if (now - asked_[stream].at < longest_round_trip()) {
     // It may have just been joined for a destination that needs less of the past.
@@ -167,14 +133,30 @@ void Forwarder::offer(LocalTime now, PortId port, StreamId stream, std::uint32_t
   on_want(now, port, want);
   offered_[{port, stream}] = now;
   downstreams_[port].offers.add_offered(stream);
+  announce_if_full(port);
+}
+
+// Every router below must pass that backfill on unasked, or its nodes find a hole and distrust the plane.
+void Forwarder::await_resumed(LocalTime now, StreamId stream) {
+  await(now, stream, fanouts_[stream].ports);
+  for (PortMask ports = fanouts_[stream].ports; ports != 0; ports &= ports - 1) {
+    const PortId port = std::countr_zero(ports);
+    if (plant_->processes[port_of(port).peer].role != Role::router) continue;
+    downstreams_[port].offers.add_resumed(stream);
+    announce_if_full(port);
+  }
+}
+
+void Forwarder::announce_if_full(PortId port) {
   constexpr std::size_t kOfferBytes = 5;
-  if ((downstreams_[port].offers.offered_size() + 1) * kOfferBytes > trunks_.control_room(port))
+  const wire::TrunkMessage& offers = downstreams_[port].offers;
+  if ((offers.offered_size() + offers.resumed_size() + 1) * kOfferBytes > trunks_.control_room(port))
     announce_offers(port);
 }
 
 void Forwarder::announce_offers(PortId port) {
   wire::TrunkMessage& offers = downstreams_[port].offers;
-  if (offers.offered_size() > 0) trunks_.send(port, Lane::urgent, offers);
+  if (offers.offered_size() + offers.resumed_size() > 0) trunks_.send(port, Lane::urgent, offers);
 }
 
 void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
@@ -222,16 +204,24 @@ void Forwarder::make_room_for(StreamId stream) {
             scale_ceil(packets_per_frame(format), retention_.count(), frame_period(format.rate).count()));
 }
 
+void Forwarder::set_ports(StreamId stream, PortMask ports) {
+  if (std::exchange(fanouts_[stream].ports, ports) != ports && relays_ &&
+      plant_->flows[streams_.flow(stream)].format.big())
+    kernel_.set_ports(stream, ports);
+}
+
 void Forwarder::subscribe(PortId port, StreamId stream) {
   if (relays_ && fanouts_[stream].ports == 0) make_room_for(stream);
-  fanouts_[stream].ports |= port_bit(port);
+  if (!downstreams_[port].joined.has(stream)) confirmations_.repeat(stream, port);
+  set_ports(stream, fanouts_[stream].ports | port_bit(port));
   downstreams_[port].joined.add(stream);
 }
 
 void Forwarder::unsubscribe(PortId port, StreamId stream) {
-  fanouts_[stream].ports &= ~port_bit(port);
+  set_ports(stream, fanouts_[stream].ports & ~port_bit(port));
   downstreams_[port].joined.remove(stream);
   downstreams_[port].deferred.remove(stream);
+  downstreams_[port].paced.erase(stream);
   leave_if_unwanted(stream);
 }
 
@@ -255,6 +245,7 @@ void Forwarder::expire(LocalTime now) {
   constexpr std::uint64_t kSparePackets = 4096;
   constexpr std::uint64_t kBackfillOneIn = 8;  // where only that is kept, and the rest is a near hop away
   keepers_.review(now);
+  confirmations_.expire(now);
   const std::uint64_t quota = keepers_.ports_kept() > 0 ? largest_quota_ : largest_quota_ / kBackfillOneIn;
   relays_ ? backlog_.expire(now, quota + kSparePackets) : backlog_.expire(now);
   std::erase_if(offered_, [&](const auto& each) { return abs(now - each.second) > longest_round_trip(); });
@@ -280,132 +271,28 @@ std::optional<std::uint32_t> Forwarder::resume(LocalTime now, StreamId stream) {
   // What was asked of the old path may not have come, and now never will.
   const auto unanswered =
       now - asked_[stream].at < longest_round_trip() ? asked_[stream].range : std::nullopt;
-  await(now, stream, fanouts_[stream].ports);
+  await_resumed(now, stream);
   auto next = passed_to(now, stream);
   if (!next) next = backlog_.next_sequence(fanouts_[stream].chain);
   return unanswered && (!next || wrapped_lead(unanswered->first, *next) < 0) ? unanswered->first : next;
 }
 
-bool Forwarder::serve(LocalTime now) {
-  bool waiting = false;
-  for (PortId port = 0; port < downstreams_.size(); ++port) {
-    Downstream& downstream = downstreams_[port];
-    announce_offers(port);  // ahead of their backfill
-    // Live packets count toward the link's queue but never wait for it, so backfill gets what they leave.
-    const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(downstream.drained_at, now), 0ns, 1s);
-    downstream.drained =
-        std::min(downstream.drained + bytes_in(elapsed, downstream.capacity), downstream.sent);
-    downstream.allowance = downstream.drained + bytes_in(kBackfillQueue, downstream.capacity);
-    while (!downstream.requests.empty()) {
-      const Request request = downstream.requests.front();
-      const bool expired = now - request.at > retention_;
-      if (!expired && !has_room(port)) break;
-      downstream.requests.pop_front();
-      downstream.deferred.remove(request.stream);
-      if (expired) {
-        ++requests_expired_;
-      } else {
-        answer(now, port, request);
-      }
-    }
-    waiting |= !downstream.requests.empty();
-    downstream.sent = trunks_.bytes_sent(port);
-  }
-  return waiting;
-}
-
 std::optional<std::uint32_t> Forwarder::passed_to(LocalTime now, StreamId stream) const {
   const Fanout& fanout = fanouts_[stream];
   const Nanos age{std::int64_t{coarse(now) - fanout.passed_at} << kCoarseShift};
-  return fanout.passed_at != 0 && age < retention_ ? std::optional(fanout.passed_to) : std::nullopt;
-}
-
-// A join for the future gets the newest packet. Where live media is not kept, the backlog cannot tell where
-// an open range ends.
-void Forwarder::answer(LocalTime now, PortId port, Request request) {
-  const Backlog::Chain chain = fanouts_[request.stream].chain;
-  const bool open = request.range.count == 0;
-  if (open) {
-    const auto kept = backlog_.next_sequence(chain);
-    const auto passed = passed_to(now, request.stream);
-    const bool passing = passed && (!kept || wrapped_lead(*passed, *kept) > 0);
-    if (const auto next = passing ? passed : kept) {
-      if (wrapped_lead(request.range.first, *next) >= 0) request.range.first = *next - 1;
-      if (passing) request.range.count = request.range.offset(*next);
-    }
-  }
-  const Backlog::Found found = backlog_.find(chain, request.range);
-  send_first_part(port, request, found.runs);
-  // An earlier join's answer may have come only in part, and nothing shows that its end is missing.
-  if (relays_ && open) asked_[request.stream].ports |= port_bit(port);
-  if (relays_ && found.missing) {
-    ask_upstream(now, port_bit(port), request.stream,
-                 {found.missing->first, found.missing->count, request.range.repair});
-    const auto passed = request.range.repair ? passed_to(now, request.stream) : std::nullopt;
-    if (passed && wrapped_lead(*passed, found.missing->first) > 0)
-      keepers_.note_repair(now, streams_.flow(request.stream), streams_.plane(request.stream));
-  }
-  ++requests_answered_;
-}
-
-// One answer of big pictures could fill a link for a whole frame, so all but its start waits in parts.
-void Forwarder::send_first_part(PortId port, const Request& request, std::span<const Run> runs) {
-  Downstream& downstream = downstreams_[port];
-  const std::uint64_t most =
-      std::max<std::uint64_t>(bytes_in(kBackfillQueue, downstream.capacity) / 2, kMaxBatchBytes);
-  std::vector<Request> rest;
-  std::uint64_t bytes = 0;  // in the latest part
-  for (const Run& run : runs) {
-    if (bytes >= most || (!rest.empty() && rest.back().range.offset(run.first) != rest.back().range.count)) {
-      rest.push_back({request.stream, {run.first, 0}, request.at});
-      bytes = 0;
-    }
-    bytes += run.size();
-    if (rest.empty()) {
-      trunks_.backlog(port).add(run);
-    } else {
-      rest.back().range.count += run.count;
-    }
-  }
-  downstream.requests.insert(downstream.requests.begin(), rest.begin(), rest.end());
-}
-
-void Forwarder::ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range) {
-  Asked& asked = asked_[stream];
-  // A join's answer may be a whole round trip away. A repair is worth repeating sooner, since it may be lost.
-  const bool recent =
-      asked.range && (range.count == 0 ? may_yet_come(now, stream)
-                                       : now - asked.at < (range.repair ? kSameRepair : kSameRequest));
-  const PacketRange before = asked.range.value_or(range);
-  // A join's answer has only what came before the live media that has since passed.
-  if (recent && before.covers(range) && (before.count != 0 || !passed_to(now, stream))) {
-    asked.ports |= waiting;
-    return;
-  }
-  await(now, stream, waiting);
-  asked.range = range;
-  if (recent && range.count == 0 && before.count == 0) range.count = range.offset(before.first);
-  joins_.request(stream, range);
-}
-
-void Forwarder::await(LocalTime now, StreamId stream, PortMask ports) {
-  Asked& asked = asked_[stream];
-  const bool others_wait = (asked.ports & fanouts_[stream].ports & ~ports) != 0 && may_yet_come(now, stream);
-  asked = {.ports = (others_wait ? asked.ports : 0) | ports, .at = now};
-}
-
-// A request may go all the way to the source, and wait its turn on a busy link for the backlog time. Its path
-// cannot be timed by the plant, which forgets the delay of a removed link while that still carries flows.
-bool Forwarder::may_yet_come(LocalTime now, StreamId stream) const {
-  return now - asked_[stream].at < retention_ + longest_round_trip();
+  const std::optional<std::uint32_t> by_kernel = kernel_.passed_to(now, stream, retention_);
+  if (fanout.passed_at == 0 || age >= retention_) return by_kernel;
+  return by_kernel && wrapped_lead(*by_kernel, fanout.passed_to) > 0 ? by_kernel : fanout.passed_to;
 }
 
 void Forwarder::count(const CounterSink& sink) const {
   sink("backlog_requests_answered", requests_answered_);
   sink("backlog_requests_expired", requests_expired_);
+  sink("backlog_packets_repeated", packets_repeated_);
   sink("backlog_ports_kept", keepers_.ports_kept());
   sink("joins_ahead", early_joins_);
   sink("joins_refused", wants_refused_);
+  if (relays_) kernel_.count(sink);
 }
 
 }  // namespace fabric

@@ -5,9 +5,10 @@
 #include <map>
 
 #include "mesh/backlog.h"
-#include "mesh/joins.h"
-#include "mesh/keepers.h"
+#include "mesh/confirmations.h"
+#include "mesh/kernel_flows.h"
 #include "mesh/stream_table.h"
+#include "plant/backfill.h"
 
 namespace fabric {
 
@@ -31,22 +32,30 @@ class Forwarder {
 
   void prefetch_for(StreamId stream) const { prefetch<true>(&fanouts_[stream], sizeof(Fanout)); }
 
-  [[gnu::always_inline]] void forward_live(const Run& run) {
+  [[gnu::always_inline]] void forward_live(const Run& run, PortMask sent_by = 0) {
     Fanout& fanout = fanouts_[run.stream];
     backlog_.add(fanout.chain, run, true);
-    send_live(fanout, run);
+    send_live(fanout.ports & ~sent_by, run);
   }
 
   // Without keeping it.
-  [[gnu::always_inline]] void pass_live(LocalTime now, const Run& run) {
+  [[gnu::always_inline]] void pass_live(LocalTime now, const Run& run, PortMask sent_by = 0) {
     Fanout& fanout = fanouts_[run.stream];
     fanout.passed_to = run.end();
     fanout.passed_at = coarse(now);
-    send_live(fanout, run);
+    send_live(fanout.ports & ~sent_by, run);
   }
 
   // An answer from upstream goes only to those who asked.
   void forward_backlog(LocalTime now, const Run& run, const BufferHold& hold);
+
+  // For the streams that a kernel forwards, here or upstream.
+  KernelFlows& kernel() { return kernel_; }
+  const KernelFlows& kernel() const { return kernel_; }
+  void forward_confirmation(LocalTime now, const Run& newest) {
+    confirmations_.send(now, newest, fanouts_[newest.stream].ports);
+  }
+  void flush_confirmations() { confirmations_.flush(); }
 
   // For a node's own destinations.
   std::span<const Run> recall(StreamId stream, PacketRange range) {
@@ -99,6 +108,9 @@ class Forwarder {
     StreamId stream;
     PacketRange range;
     LocalTime at;
+    bool whole = true;                         // or it is a part of an answer that has begun
+    std::optional<std::uint32_t> pressing_to;  // the packets before this have no time for a repair
+    int repeats = 0;                           // how often they have been sent already
   };
 
   struct Downstream {
@@ -106,38 +118,56 @@ class Forwarder {
     StreamSet deferred;     // their backfill is waiting here, so to ask for it again would only send it twice
     PlaneSet planes;        // that its link carries, even while a removed one is still emptying
     std::int64_t capacity;  // bits a second
-    std::uint64_t sequence = 0;    // of its latest joins or leaves
-    std::deque<Request> requests;  // not yet answered
-    std::uint64_t sent = 0;        // bytes, as of the last poll
-    std::uint64_t drained = 0;     // how many of them a link of that capacity has carried
-    std::uint64_t allowance = 0;   // backfill may go while the count of bytes sent is under this
+    std::uint64_t sequence = 0;              // of its latest joins or leaves
+    std::deque<Request> requests;            // not yet answered
+    std::multimap<StreamId, Request> paced;  // the rests of answers, each with the time of its last step
+    LocalTime stepped_at;
+    std::deque<Request> repeats;                              // each with its time
+    std::deque<std::pair<LocalTime, std::uint32_t>> numbers;  // of its latest messages, which it may repeat
+    std::uint64_t sent = 0;                                   // bytes, as of the last poll
+    std::uint64_t drained = 0;    // how many of them a link of that capacity has carried
+    std::uint64_t allowance = 0;  // backfill may go while the count of bytes sent is under this
     LocalTime drained_at;
     wire::TrunkMessage offers;  // that it has not been told of
   };
 
+  static constexpr std::size_t kMaxRequests = 1 << 16;  // waiting on one port
   static constexpr int kCoarseShift = 20;
   static std::uint32_t coarse(LocalTime time) { return (epoch_ns(time) >> kCoarseShift) | 1; }
 
-  [[gnu::always_inline]] void send_live(const Fanout& fanout, const Run& run) {
-    for (PortMask ports = fanout.ports; ports != 0; ports &= ports - 1)
-      trunks_.live(std::countr_zero(ports)).add(run);
+  [[gnu::always_inline]] void send_live(PortMask ports, const Run& run) {
+    for (; ports != 0; ports &= ports - 1) trunks_.live(std::countr_zero(ports)).add(run);
   }
 
   std::optional<std::uint32_t> passed_to(LocalTime now, StreamId stream) const;  // within the backlog time
   bool may_carry(StreamId stream, PortId port) const;
   void on_want(LocalTime now, PortId port, const wire::Want& want);
   void on_restatement(PortId port, const wire::Hello& hello);
+  void await_resumed(LocalTime now, StreamId stream);
+  void announce_if_full(PortId port);
   void announce_offers(PortId port);
   void make_room_for(StreamId stream);
+  void set_ports(StreamId stream, PortMask ports);
   void subscribe(PortId port, StreamId stream);
   void unsubscribe(PortId port, StreamId stream);
-  void join_upstream(LocalTime now, StreamId stream, std::optional<std::uint32_t> first, PortMask waiting);
+  void join_upstream(LocalTime now, StreamId stream, std::optional<PacketRange> past, PortMask waiting);
   void leave_if_unwanted(StreamId stream);
   void lengthen_backlog();
   void set_quota(StreamId stream, std::uint32_t packets);
+  static bool is_repeat(LocalTime now, Downstream& downstream, std::uint32_t number);
+
+  // In forwarder_backfill.cpp.
   void answer(LocalTime now, PortId port, Request request);
-  void send_first_part(PortId port, const Request& request, std::span<const Run> runs);
-  void defer(Downstream& downstream, const Run& run);
+  void send_part(LocalTime now, PortId port, const Request& part, std::span<const Run> runs);
+  static void pace(Downstream& downstream, const Request& rest, PacketRange whole);
+  void step(LocalTime now, Downstream& downstream);
+  void plan_repeat(LocalTime now, PortId port, Request sent);
+  void serve_requests(LocalTime now, PortId port);
+  void serve_repeats(LocalTime now, PortId port);
+  std::uint32_t packets_in(StreamId stream, Nanos time) const;
+  std::optional<std::uint32_t> pressing_to(PortId port, StreamId stream, std::uint32_t first) const;
+  const Port& port_of(PortId port) const { return plant_->processes[self_].ports[port]; }
+  void defer(Downstream& downstream, const Request& part);
   bool has_room(PortId port) const;
   void ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range);
   void await(LocalTime now, StreamId stream, PortMask ports);
@@ -150,8 +180,11 @@ class Forwarder {
   StreamTable<Fanout> fanouts_;
   Backlog backlog_;
   Keepers keepers_;
+  const Paths& paths_;
   Trunks& trunks_;
   Joins& joins_;
+  KernelFlows kernel_{trunks_.io(), trunks_, joins_, keepers_};
+  Confirmations confirmations_{trunks_};
   const Plant* plant_;
   ProcessId self_;
   bool relays_;  // a router; any other process sends only its own flows
@@ -168,6 +201,7 @@ class Forwarder {
   std::uint64_t largest_quota_ = 0;    // ever, so that streams which leave do not evict those that stay
   std::uint64_t requests_answered_ = 0;
   std::uint64_t requests_expired_ = 0;
+  std::uint64_t packets_repeated_ = 0;
   std::uint64_t wants_refused_ = 0;
   std::uint64_t early_joins_ = 0;
 };

@@ -13,7 +13,7 @@ class Kinship {
  public:
   static constexpr std::size_t kBytes = 30;  // the most that `sign` adds
 
-  explicit Kinship(const Edition& edition) : pedigree_(edition) {}
+  explicit Kinship(const Edition& edition) : pedigree_(edition, ports_tag(edition)) {}
   void take_edition(const Edition& edition) { pedigree_.take_edition(edition); }
 
   void sign(PortId port, wire::TrunkMessage& message) const {

@@ -1,10 +1,13 @@
-// What a process measures for the plant's plans: how long its links are, and how far its clock leans.
+// What a process measures for the plant's plans: its links' ways in, and how far its clock leans.
 #pragma once
 
 #include <array>
 #include <optional>
 #include <vector>
 
+#include "base/wire/trunk.pb.h"
+#include "mesh/loss_meter.h"
+#include "mesh/traffic_meter.h"
 #include "plant/paths.h"
 
 namespace fabric {
@@ -17,46 +20,54 @@ inline constexpr Nanos kLongestMeasured = 4s;
 // and a burst soon passes, so it moves only as far as three in a row agree.
 class SettledFigure {
  public:
-  void add(LocalTime now, Nanos value, Nanos window, Nanos tilt = 0ns);
+  void add(LocalTime now, Nanos value, Nanos window);
   std::optional<Nanos> value() const { return value_; }
   std::optional<Nanos> least() const { return least_value_; }
-
-  // How far the samples' tilt has moved along with the figure, since that was least. What it does by itself
-  // is an oscillator's drift or step.
-  Nanos tilt() const { return tilt_; }
+  Nanos rise() const { return value_.value_or(0ns) - least_value_.value_or(0ns); }
 
  private:
-  struct Sample {
-    Nanos value{0};
-    Nanos tilt{0};
-
-    auto operator<=>(const Sample&) const = default;
-  };
-
-  void settle_on(const Sample& sample);
+  void settle_on(Nanos sample);
 
   std::optional<Nanos> value_;
   std::optional<Nanos> least_value_;
-  Nanos tilt_{0};
-  Nanos last_tilt_{0};             // of the latest window that agreed with the figure
-  std::array<Sample, 3> least_{};  // of the latest windows, the open one first
+  std::array<Nanos, 3> least_{};  // of the latest windows, the open one first
   std::size_t windows_ = 0;
   LocalTime opened_;
 };
 
+// The span of the samples in a window, as most recent windows have it. A host's pause, a step or a reroute
+// widens only one or two.
+class JitterFigure {
+ public:
+  void add(LocalTime now, Nanos value);
+  Nanos value() const { return value_; }
+
+ private:
+  Nanos value_{0};
+  std::array<Nanos, 7> spans_{};
+  std::size_t windows_ = 0;
+  Nanos low_{0};
+  Nanos high_{0};
+  LocalTime opened_;
+};
+
+// It sends nothing of its own: the clocks cross every link 25 to 350 times a second anyway.
 class LinkMeter {
  public:
   LinkMeter(const Plant& plant, ProcessId self) : self_(self) { take_edition(plant); }
 
   void take_edition(const Plant& plant);
 
-  // As in clock::Exchange.
-  void note_round_trip(LocalTime now, PortId port, Nanos round_trip, Nanos tilt, Nanos seeming_tilt = 0ns);
+  void note_exchange(LocalTime now, PortId port, const clock::Exchange& exchange);
+  void note_sync(PortId port, const clock::SyncArrival& sync) { links_[port].loss.add(sync); }
+  TrafficMeter::Tally& tally(PortId port) { return links_[port].traffic.tally(); }
+  void note_course(clock::Bearing own) { course_ = own; }
   void note_lean(LocalTime now, Lean lean);
 
-  // As in Port. A round trip cannot tell the two ways apart, so each is given half.
-  std::optional<Nanos> deviation(PortId port) const { return links_[port].deviation.value(); }
-  std::optional<Nanos> spared(PortId port) const;  // as in Measurements, of the way in
+  void on_hello(LocalTime now, PortId port, const wire::Hello& hello);
+  void fill(wire::Hello& hello) const;
+
+  std::optional<WayFigures> way_in(PortId port) const;
   std::optional<Lean> lean() const;
 
   // The least that its deviation has been. That much is the link's own length, and no queue.
@@ -65,14 +76,24 @@ class LinkMeter {
  private:
   struct Metered {
     Nanos stated{0};  // its round trip
+    LinkTiming stated_in;
+    std::optional<clock::Bearing> course;  // of the far end
     SettledFigure deviation;
-    SettledFigure seeming_tilt;
+    SettledFigure excess;
+    JitterFigure jitter;
+    LossMeter loss;
+    TrafficMeter traffic;
+    Nanos sure_deviation{0};  // of the latest exchange in which neither clock was in doubt
+    Nanos sure_excess{0};
   };
+
+  Nanos excess_of(Metered& link, const clock::Exchange& exchange, Nanos deviation) const;
 
   ProcessId self_;
   bool captures_ = false;
   bool outputs_ = false;
   std::vector<Metered> links_;  // by port
+  std::optional<clock::Bearing> course_;
   SettledFigure captures_late_;
   SettledFigure outputs_early_;
 };

@@ -1,7 +1,11 @@
 #include "mesh/link_states.h"
 
+#include <bit>
 #include <boost/container_hash/hash.hpp>
+#include <cassert>
 
+#include "plant/cheapest.h"
+#include "plant/figure_step.h"
 #include "plant/timing.h"
 
 namespace fabric {
@@ -35,22 +39,43 @@ std::uint64_t digest_of(ProcessId origin, const auto& state) {
   const bool usual = state.down == 0 && !state.drained;
   const std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained));
   const auto all = std::tie(origin, state.version, state.down, state.drained, state.strain,
-                            state.deviations_us, state.spared_us);
+                            state.measured_ports, state.figures);
   const std::pair lean(state.lean.captures_late.count(), state.lean.outputs_early.count());
   return (boost::hash_value(all) ^ boost::hash_value(lean)) << 32 | map;
 }
 
-bool is_credible(const auto& state) {
-  const auto is_within = [](std::int32_t us) { return abs(Nanos{us * 1us}) <= kLongestMeasured; };
-  const auto fit = [&](const auto& figures) {
-    return figures.size() <= kMaxPorts && std::ranges::all_of(figures, is_within);
-  };
-  return fit(state.deviations_us) && fit(state.spared_us) &&
-         std::max(state.lean.captures_late, state.lean.outputs_early) <= kLongestMeasured;
+// In coarse units, so that a router with every port in use can still say it all in one datagram.
+constexpr std::size_t kFiguresAWay = 6;
+
+std::array<std::int32_t, kFiguresAWay> pack_way(const WayFigures& way) {
+  const auto steps = [](Nanos time) { return static_cast<std::int32_t>(time / kFigureStep); };
+  return {steps(way.deviation), steps(way.excess - way.deviation),
+          steps(way.jitter),    way.loss_ppm,
+          steps(way.burst),     static_cast<std::int32_t>(way.rate / kRateStep)};
 }
 
-Nanos figure_of(const std::vector<std::int32_t>& figures_us, PortId port) {
-  return port < figures_us.size() ? figures_us[port] * 1us : 0ns;
+WayFigures way_of(const auto& state, PortId port) {
+  if ((state.measured_ports & port_bit(port)) == 0) return {};
+  const auto packed = std::span(state.figures)
+                          .subspan(kFiguresAWay * std::popcount(state.measured_ports & (port_bit(port) - 1)));
+  const Nanos deviation = packed[0] * kFigureStep;
+  return {deviation,
+          deviation + packed[1] * kFigureStep,
+          packed[2] * kFigureStep,
+          packed[3],
+          packed[4] * kFigureStep,
+          packed[5] * kRateStep};
+}
+
+bool is_credible(const auto& state) {
+  if (state.figures.size() != kFiguresAWay * std::popcount(state.measured_ports)) return false;
+  for (PortMask left = state.measured_ports; left != 0; left &= left - 1) {
+    const WayFigures way = way_of(state, std::countr_zero(left));
+    if (std::max({abs(way.deviation), abs(way.excess), way.jitter, way.burst}) > kLongestMeasured ||
+        std::min(way.jitter, way.burst) < 0ns || way.loss() < 0 || way.loss() > 1 || way.rate < 0)
+      return false;
+  }
+  return std::max(state.lean.captures_late, state.lean.outputs_early) <= kLongestMeasured;
 }
 
 bool same_map(std::uint64_t a, std::uint64_t b) { return static_cast<std::uint32_t>(a ^ b) == 0; }
@@ -77,6 +102,20 @@ bool is_dead_end(const Plant& plant, ProcessId self, const Port& port, std::size
     }
   }
   return first_old == self;
+}
+
+// Whether flows have no other way between the link's ends, in any of its planes.
+bool is_only_way(const Plant& plant, ProcessId self, const Port& port) {
+  return std::ranges::none_of(kPlanes, [&](Plane plane) {
+    const auto step = [&](ProcessId at, const Port& next, int hops) -> std::optional<int> {
+      const Link& link = plant.links[next.link];
+      const bool forwards = at == self || plant.processes[at].role == Role::router;
+      if (!forwards || next.link == port.link || !link.media || link.removed || !link.planes.has(plane))
+        return {};
+      return hops + 1;
+    };
+    return plant.links[port.link].planes.has(plane) && cheapest_ways<int>(plant, self, step)[port.peer];
+  });
 }
 
 }  // namespace
@@ -113,7 +152,22 @@ void LinkStates::note_ports() {
   for (PortId id = 0; id < ports.size(); ++id) {
     if (ports[id].link >= plant_->edition.first.links) added_ |= port_bit(id);
     if (plant_->links[ports[id].link].removed) removed_ |= port_bit(id);
+    weigh_patience(id);
   }
+}
+
+// A link that has gone down takes about three round trips to carry media again. Where flows have nowhere else
+// to go, it is borne with for that long, so that a short outage ends at once. But takes are planned over it
+// meanwhile, so it gets no longer than a slow neighbour does.
+void LinkStates::weigh_patience(PortId port) {
+  const Port measured = paths_.measured(plant_->processes[self_].ports[port]);
+  // So is the link to a node that only outputs: it has more likely stalled, and its takes need their media.
+  const Process& peer = plant_->processes[measured.peer];
+  const Nanos return_time = !peer.destinations.empty() && peer.flows.empty()
+                                ? kLongestTimeout
+                                : 3 * (least_inbound(*plant_, measured) + least_outbound(*plant_, measured));
+  const bool worthwhile = return_time > kLinkTimeout && is_only_way(*plant_, self_, measured);
+  neighbours_[port].patience = worthwhile ? std::min(return_time, kLongestTimeout - kLinkTimeout) : 0ns;
 }
 
 void LinkStates::take_edition(LocalTime now, const Plant& plant) {
@@ -170,7 +224,8 @@ Nanos LinkStates::timeout_of(PortId port) const {
   const bool overloaded =
       any_overloaded_ &&
       std::max(states_[self_].strain, states_[neighbours_[port].peer].strain) >= Strain::overloaded;
-  return overloaded ? kLongestTimeout : neighbours_[port].timeout;
+  return std::max(overloaded ? kLongestTimeout : neighbours_[port].timeout,
+                  kLinkTimeout + neighbours_[port].patience);
 }
 
 bool LinkStates::hello_due(LocalTime now, PortId port, bool news) {
@@ -233,8 +288,8 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
                    state.down(),
                    state.drained(),
                    static_cast<Strain>(std::min(state.strain(), static_cast<std::uint32_t>(Strain::swamped))),
-                   {state.deviations_us().begin(), state.deviations_us().end()},
-                   {state.spared_us().begin(), state.spared_us().end()},
+                   state.measured_ports(),
+                   {state.figures().begin(), state.figures().end()},
                    {state.captures_late_us() * 1us, state.outputs_early_us() * 1us}};
   if (state.origin() >= kMaxProcesses || !is_credible(news)) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
@@ -250,8 +305,7 @@ void LinkStates::adopt(ProcessId origin, const State& state, PortMask tell) {
   untold_[origin] = tell;
   strains_changed_ |= old.strain != state.strain;
   any_overloaded_ |= state.strain >= Strain::overloaded;
-  if (old.deviations_us != state.deviations_us || old.spared_us != state.spared_us ||
-      old.lean != state.lean) {
+  if (old.measured_ports != state.measured_ports || old.figures != state.figures || old.lean != state.lean) {
     map_untold_ = true;
     if (origin < plant_->processes.size()) tell_paths_of_measurements(origin);
   }
@@ -275,15 +329,14 @@ void LinkStates::judge_links(ProcessId origin) {
   }
 }
 
-// An end that finds the link as the file states it may only have been slower to measure it.
 void LinkStates::tell_paths_of_measurements(ProcessId origin) {
   const std::vector<Port>& ports = plant_->processes[origin].ports;
   for (PortId id = 0; id < ports.size(); ++id) {
-    const auto [low, high] =
-        std::minmax({figure_of(states_[origin].deviations_us, id),
-                     figure_of(states_[ports[id].peer].deviations_us, ports[id].peer_port)});
-    paths_.set_deviation(ports[id].link, high > 0ns ? high : low);
-    paths_.set_spared(paths_.way_in(ports[id]), figure_of(states_[origin].spared_us, id));
+    const Nanos before = paths_.deviation(ports[id].link);
+    paths_.set_figures(paths_.way_in(ports[id]), way_of(states_[origin], id));
+    if (paths_.deviation(ports[id].link) == before) continue;
+    if (origin == self_) weigh_patience(id);
+    if (ports[id].peer == self_) weigh_patience(ports[id].peer_port);
   }
   paths_.set_lean(origin, states_[origin].lean);
 }
@@ -302,18 +355,18 @@ void LinkStates::set_drained(bool drained) { set_own(&State::drained, drained); 
 void LinkStates::set_strain(Strain strain) { set_own(&State::strain, strain); }
 
 void LinkStates::set_measurements(const LinkMeter& meter) {
-  for (const auto& [field, figure] :
-       {std::pair{&State::deviations_us, &LinkMeter::deviation}, {&State::spared_us, &LinkMeter::spared}}) {
-    std::vector<std::int32_t> figures_us;
-    for (PortId port = 0; port < neighbours_.size(); ++port) {
-      const Nanos time = (meter.*figure)(port).value_or(figure_of(states_[self_].*field, port));
-      if (time == 0ns) continue;
-      figures_us.resize(port);
-      figures_us.push_back(static_cast<std::int32_t>(time / 1us));
-    }
-    set_own(field, std::move(figures_us));
+  const State& old = states_[self_];
+  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean)};
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    const WayFigures way = meter.way_in(port).value_or(way_of(old, port));
+    if (way == WayFigures{}) continue;
+    own.measured_ports |= port_bit(port);
+    std::ranges::copy(pack_way(way), std::back_inserter(own.figures));
   }
-  if (const std::optional<Lean> lean = meter.lean()) set_own(&State::lean, *lean);
+  if (own == old) return;
+  assert(is_credible(own));
+  ++own.version;
+  adopt(self_, own, kAllPorts);
 }
 
 Nanos LinkStates::strain_pause() const { return kStrainPause * std::ssize(states_); }
@@ -392,16 +445,15 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
   state.set_down(states_[origin].down);
   state.set_drained(states_[origin].drained);
   state.set_strain(static_cast<std::uint32_t>(states_[origin].strain));
-  state.mutable_deviations_us()->Assign(states_[origin].deviations_us.begin(),
-                                        states_[origin].deviations_us.end());
-  state.mutable_spared_us()->Assign(states_[origin].spared_us.begin(), states_[origin].spared_us.end());
+  state.set_measured_ports(states_[origin].measured_ports);
+  state.mutable_figures()->Assign(states_[origin].figures.begin(), states_[origin].figures.end());
   state.set_captures_late_us(states_[origin].lean.captures_late / 1us);
   state.set_outputs_early_us(states_[origin].lean.outputs_early / 1us);
 }
 
 void LinkStates::tell(PortId port, std::span<const ProcessId> origins, std::uint64_t briefing) {
-  constexpr std::size_t kStateBytes = 48;  // at most, without its links' figures
-  constexpr std::size_t kFigureBytes = 4;
+  constexpr std::size_t kStateBytes = 60;  // at most, without its links' figures
+  constexpr std::size_t kFigureBytes = 3;  // at most, over a way's six
   std::size_t used = 0;
   const auto send = [&] {
     message_.set_briefing(briefing);
@@ -410,8 +462,7 @@ void LinkStates::tell(PortId port, std::span<const ProcessId> origins, std::uint
     used = 0;
   };
   for (const ProcessId origin : origins) {
-    const std::size_t bytes = kStateBytes + kFigureBytes * (states_[origin].deviations_us.size() +
-                                                            states_[origin].spared_us.size());
+    const std::size_t bytes = kStateBytes + kFigureBytes * states_[origin].figures.size();
     if (used > 0 && used + bytes > trunks_.control_room(port)) send();
     describe(origin, *message_.add_link_states());
     used += bytes;

@@ -62,8 +62,8 @@ class LinkStates {
     PortMask down = 0;  // the other way round for added links, so that they are down until both ends speak
     bool drained = false;
     Strain strain = Strain::none;
-    std::vector<std::int32_t> deviations_us;  // by port, with no zeros at its end
-    std::vector<std::int32_t> spared_us;      // likewise
+    PortMask measured_ports = 0;
+    std::vector<std::int32_t> figures;  // as on the wire
     Lean lean;
 
     auto operator<=>(const State&) const = default;
@@ -83,6 +83,7 @@ class LinkStates {
     std::uint64_t briefing = 0;        // its own latest, of which this many states have come
     std::size_t briefing_count = 0;
     std::uint64_t briefed = 0;
+    Nanos patience{0};  // with its silences, beyond the timeout
     int digests_differed = 0;
     bool blue = false;  // its plane is the second to follow an edition
     ProcessId peer = 0;
@@ -94,6 +95,7 @@ class LinkStates {
   void on_link_state(PortId port, const wire::LinkState& state);
   void brief(PortId port);
   void tell(PortId port, std::span<const ProcessId> origins, std::uint64_t briefing);
+  void weigh_patience(PortId port);
   void adopt(ProcessId origin, const State& state, PortMask tell);
   template <class Field>
   void set_own(Field State::*field, Field value);

@@ -122,6 +122,7 @@ void RunPacker::flush() {
     std::memmove(start + i * segment, start + i * room_, segment);
   next_ = datagram_end_ = nullptr;
   stream_ = kNoStream;
+  datagrams_ += others + 1;
   send_({Bytes(start, others * segment + last), segment});
 }
 

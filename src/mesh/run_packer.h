@@ -31,6 +31,7 @@ class RunPacker {
   void flush(const wire::Cue& cue);  // on the last datagram, which is sent even with no run to carry
 
   std::uint64_t oversized() const { return oversized_; }  // packets that fitted no datagram
+  std::uint32_t datagrams() const { return datagrams_; }  // sent; it wraps
 
  private:
   static constexpr wire::StreamId kNoStream = ~wire::StreamId{0};
@@ -58,6 +59,7 @@ class RunPacker {
   MutableBytes buffer_;
   Table<std::uint8_t> own_;
   std::uint64_t oversized_ = 0;
+  std::uint32_t datagrams_ = 0;
 };
 
 struct Packaging {

@@ -54,15 +54,28 @@ void Slots::take_edition(const Plant& plant) {
     const std::int64_t carried =
         scale_ceil(plant.links[port.link].capacity / 8, kLongestBurst.count(), kNanosPerSecond);
     neighbours_[id].router = plant.processes[port.peer].role == Role::router;
-    neighbours_[id].burst_bytes = std::clamp<std::uint64_t>(carried, kMaxRtpBytes, io_.burst_room());
+    neighbours_[id].burst_bytes = std::max<std::uint64_t>(carried, kMaxRtpBytes);
   }
   std::int64_t bit_rate = 0;
+  std::int64_t big_rate = 0;
   for (const FlowId flow : process.flows) {
-    if (!plant.flows[flow].format.big()) bit_rate += trunk_bit_rate(plant.flows[flow].format);
+    const Format& format = plant.flows[flow].format;
+    bit_rate += trunk_bit_rate(format);
+    big_rate += format.big() ? trunk_bit_rate(format) : 0;
   }
-  least_parts_ =
-      parts_for(scale_ceil(bit_rate / 8, slots_.rate.den, slots_.rate.num), io_.burst_room(), slots_.rate);
+  const auto in_a_slot = [&](std::int64_t rate) {
+    return scale_ceil(rate / 8, slots_.rate.den, slots_.rate.num);
+  };
+  least_parts_ = parts_for_receiver(in_a_slot(bit_rate), in_a_slot(big_rate), false);
   follow_paths();
+}
+
+// So that its sockets hold a part. Big flows are dealt among many, and so count for a quarter, unless a
+// hurried route would wait behind them. A port that takes over 8 MiB has enough sockets whatever the parts.
+std::uint32_t Slots::parts_for_receiver(std::uint64_t bytes, std::uint64_t big, bool in_haste) const {
+  constexpr std::uint64_t kBusyPort = 8 << 20;
+  const std::uint64_t counted = bytes - big + (in_haste ? 4 * big : big / 4);
+  return parts_for(std::min(counted, kBusyPort), io_.burst_room(), slots_.rate);
 }
 
 void Slots::follow_paths() {
@@ -116,7 +129,8 @@ bool Slots::due(LocalTime now, PlantTime time, const Clock& clock, bool short_of
   if (slots_passed != 0) begin_slot(now, slots_passed);
   const std::int64_t part = slots_.divided(parts_).count_at(time);
   const bool new_part = std::exchange(part_, part) != part;
-  if (slots_passed == 0 && behind_ == 0) return new_part;
+  mid_slot_ = slots_passed == 0 && behind_ == 0;
+  if (mid_slot_) return new_part;
 
   const std::int64_t was_behind = behind_;
   behind_ = relays_ ? furthest_behind(now) : is_unconfirmed(now, clock) ? 1 : 0;
@@ -142,11 +156,13 @@ bool Slots::due(LocalTime now, PlantTime time, const Clock& clock, bool short_of
 
 void Slots::begin_slot(LocalTime now, std::int64_t slots_passed) {
   for (Neighbour& neighbour : neighbours_) {
-    const std::uint64_t sent = trunks_.live(&neighbour - neighbours_.data()).slot_bytes();
-    const std::uint64_t bytes = sent - std::exchange(neighbour.sent_by_slot, sent);
+    const TrunkQueue& queue = trunks_.live(&neighbour - neighbours_.data());
+    const std::uint64_t bytes = queue.bytes() - std::exchange(neighbour.sent_by_slot, queue.bytes());
+    const std::uint64_t big = queue.big_bytes() - std::exchange(neighbour.big_by_slot, queue.big_bytes());
     // A late slot goes out with the next, which says nothing of the link's load.
     if (slots_passed != 1 || behind_ > 0) continue;
-    const std::uint32_t parts = parts_for(bytes, neighbour.burst_bytes, slots_.rate);
+    const std::uint32_t parts = std::max(parts_for(bytes, neighbour.burst_bytes, slots_.rate),
+                                         parts_for_receiver(bytes, big, is_lately(now, hurried_at_)));
     if (parts >= own_parts_.count || abs(now - own_parts_.at) > kPartsLife) own_parts_ = {parts, 0, now};
   }
   late_share_ += ((std::exchange(was_late_, false) ? 1.0 : 0.0) - late_share_) / kRecentSlots;
@@ -179,6 +195,7 @@ void Slots::on_hello(LocalTime now, PortId port, const wire::Hello& hello) {
 void Slots::send(LocalTime now, PlantTime time, bool all) {
   const PortMask hurried = std::exchange(hurried_, 0);
   const PortMask answers = std::exchange(answers_, 0);
+  if (hurried != 0) hurried_at_ = now;
   if (!std::exchange(owes_, false) && !all && hurried == 0) return;
   sends_hurried_ += !all && hurried != 0 ? 1 : 0;
   if (all) {

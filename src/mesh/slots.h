@@ -52,6 +52,9 @@ class Slots {
 
   // A link that a slot's media would fill for too long asks all that feed it to send in several parts.
   bool divided() const { return parts_ > 1; }
+  // Whether a flow that has too little for a batch may sit out this part. Over four are for a nearly full
+  // link.
+  bool may_wait() const { return mid_slot_ && parts_ <= 4; }
   void fill(LocalTime now, PortId port, wire::Hello& hello) const;
   void on_hello(LocalTime now, PortId port, const wire::Hello& hello);
 
@@ -67,7 +70,7 @@ class Slots {
   struct Neighbour {
     bool router = false;
     std::int64_t slots_behind = 0;
-    std::uint64_t burst_bytes = kMaxBatchBytes;  // the most that one send should hold
+    std::uint64_t burst_bytes = kMaxBatchBytes;  // the most that one send should put on its link
 
     std::optional<LocalTime> cued_at;  // while it has more to send
     std::uint8_t through = 0;
@@ -75,11 +78,13 @@ class Slots {
     std::optional<LocalTime> fed_at;  // while it expects more
     std::uint64_t sent = 0;           // bytes, as of the last send
     std::uint64_t sent_by_slot = 0;   // and of the last slot
+    std::uint64_t big_by_slot = 0;
     std::optional<PlantTime> owed_from;
     Parts parts;  // that it asks for
   };
 
   void begin_slot(LocalTime now, std::int64_t slots_passed);
+  std::uint32_t parts_for_receiver(std::uint64_t bytes, std::uint64_t big, bool in_haste) const;
   bool is_unconfirmed(LocalTime now, const Clock& clock) const;
   Parts parts_wanted(LocalTime now, std::optional<PortId> but) const;
   std::int64_t furthest_behind(LocalTime now) const;
@@ -101,6 +106,8 @@ class Slots {
   std::int64_t slot_ = 0;
   std::int64_t part_ = 0;
   std::uint32_t parts_ = 1;
+  bool mid_slot_ = false;
+  std::optional<LocalTime> hurried_at_;
   std::uint32_t least_parts_ = 1;  // for a node's own flows
   Parts own_parts_;
   double late_share_ = 0;    // of recent slots

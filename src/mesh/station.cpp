@@ -74,8 +74,9 @@ void Station::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arri
   if (trunks_.kinship().is_stranger(port)) return;
   link_states_.heard_clock(now, port);
   clock_.on_message(now, port, message, arrived);
-  if (const auto exchange = clock_.take_round_trip(port)) {
-    meter_.note_round_trip(now, port, exchange->round_trip, exchange->tilt, exchange->seeming_tilt);
+  if (const auto sync = clock_.take_sync(port)) meter_.note_sync(port, *sync);
+  if (const auto exchange = clock_.take_exchange(port)) {
+    meter_.note_exchange(now, port, *exchange);
     if (const auto unstated = meter_.least_deviation(port))
       queues_.note(now, port, exchange->round_trip - 2 * std::max(*unstated, 0ns));
   }
@@ -109,14 +110,36 @@ bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
   if (message_.has_hello()) {
     link_states_.on_hello(now, port, message_.hello());
     slots_.on_hello(now, port, message_.hello());
+    meter_.on_hello(now, port, message_.hello());
   }
+  for (const wire::SpanSent& span : message_.spans())
+    meter_.tally(port).big.note_sent(span.stream(),
+                                     {span.first(), span.first() + span.length(), span.packets()});
   for (const wire::Hurry& hurry : message_.hurries()) hurries_.on_hurry(now, port, hurry);
   if (message_.alarm()) look_again_at_ = now + kAlarmLead;
   link_states_.on_link_states(port, message_);
   for (const StreamId stream : message_.offered()) joins_.on_offer(port, stream);
-  if (message_.rejoined() != 0) joins_.on_rejoined(port, message_.rejoined());
+  if (message_.answered() != 0) joins_.on_answer(port, message_.answered());
+  for (const wire::Confirmation& each : message_.confirmations())
+    take_confirmation(now, port, Confirmations::read(each));
   forwarder_.on_message(now, port, message_);
   return true;
+}
+
+void Station::take_confirmation(LocalTime now, PortId port, const std::optional<Run>& newest) {
+  if (newest && newest->stream < streams_.count() && joins_.comes_from(newest->stream, port))
+    on_confirmation(now, port, *newest);
+}
+
+// Before any join leaves, so that a stream's first batch finds its row, and before the cues.
+void Station::follow_kernel(LocalTime now) {
+  for (const KernelFlows::News& news : forwarder_.kernel().collect(now)) {
+    meter_.tally(news.port).bytes += news.bytes;
+    meter_.tally(news.port).big.note_passed(news.stream, news.unseen);
+    take_confirmation(now, news.port, news.newest);
+  }
+  forwarder_.kernel().steer();
+  forwarder_.flush_confirmations();
 }
 
 void Station::on_cue(LocalTime now, PortId port, wire::Cue cue) {
@@ -126,8 +149,8 @@ void Station::on_cue(LocalTime now, PortId port, wire::Cue cue) {
 
 LocalTime Station::poll(LocalTime now) {
   stalls_.begin_turn(now);
-  link_states_.set_strain(gauge_.begin_turn(now, io_.cpu_share()));
-  if (gauge_.take_recovery()) stalls_ = {};
+  link_states_.set_strain(gauge_.begin_turn(now, io_.cpu_share(), io_.kernel_share()));
+  if (gauge_.take_recovery() || gauge_.is_starting_up()) stalls_ = {};
   // An oscillator that has stepped back must not silence the process for the length of the step.
   if (now < ticked_) ticked_ = next_hello_ = look_again_at_ = now;
   clock_.set_tight(hurries_.on_two_clocks());
@@ -141,9 +164,11 @@ LocalTime Station::poll(LocalTime now) {
   if (tick) ticked_ = now;
   anyway_ = next_wake(now, time);
   LocalTime wake = work(now, tick);
+  follow_kernel(now);
   joins_.flush(now);
   hurries_.poll(now);
   if (sends_) appointments_.poll(time, time + (anyway_ - now), tick, slots_);
+  trunks_.big().send();  // before the cue that speaks for them
   slots_.send(now, time, tick && sends_);
   if (forwarder_.serve(now)) wake = std::min(wake, now + kBackfillPause);
   trunks_.flush_backlog();
@@ -193,6 +218,7 @@ void Station::watch_links(LocalTime now) {
     forwarder_.drop_subscriptions(std::countr_zero(silent));
   }
   joins_.follow_paths([&](StreamId stream) { return forwarder_.resume(now, stream); });
+  forwarder_.kernel().steer();
   slots_.follow_paths();
 
   if (now < next_hello_) return;
@@ -200,6 +226,7 @@ void Station::watch_links(LocalTime now) {
   if (clock_.locked()) {
     const auto [ahead, behind] = clock_.guesswork(now);
     meter_.note_lean(now, {ahead, behind});
+    meter_.note_course(clock_.bearing(now));
   }
   link_states_.set_measurements(meter_);
   for (PortId port = 0; port < trunks_.port_count(); ++port) {
@@ -209,8 +236,11 @@ void Station::watch_links(LocalTime now) {
     message_.Clear();
     link_states_.fill(now, port, *message_.mutable_hello());
     slots_.fill(now, port, *message_.mutable_hello());
+    meter_.fill(*message_.mutable_hello());
+    message_.mutable_hello()->set_live_datagrams(trunks_.live(port).datagrams());
     joins_.restate(port, *message_.mutable_hello());
     trunks_.send(port, Lane::live, message_);
+    trunks_.send_spans(port);
   }
 }
 

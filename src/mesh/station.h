@@ -41,6 +41,9 @@ class Station : public Machine {
   // a tick, all that is queued is then sent.
   virtual LocalTime work(LocalTime now, bool tick) = 0;
 
+  // For a stream that is joined by this port. See confirmations.h.
+  virtual void on_confirmation(LocalTime /*now*/, PortId /*port*/, Run /*newest*/) {}
+
   // Acts on control datagrams, and calls media(runs, live) for the rest. Every stream is first shown to
   // `prefetch_for`, so that the tables it needs can be fetched while the other labels are read.
   template <class Prefetch, class Media>
@@ -49,18 +52,21 @@ class Station : public Machine {
       return await_kin(now, port, datagrams);
     }
     link_states_.heard(now, port);
+    TrafficMeter::Tally& tally = meter_.tally(port);
+    tally.bytes += datagrams.bytes.size();
     constexpr std::ptrdiff_t kRunsAtOnce = 64;
     const std::size_t longest = datagrams.segment == 0 ? datagrams.bytes.size() : datagrams.segment;
     runs_.resize(std::max(runs_.size(), kRunsAtOnce + wire::most_runs(longest)));
     Run* end = runs_.data();
     bool live = true;
     const auto hand_over = [&] {
-      end = joins_.drop_tails(now, port, {runs_.data(), end});
+      end = joins_.drop_tails(port, {runs_.data(), end});
       if (end != runs_.data() && is_kin(port)) media(std::span(runs_.data(), end), live);
       end = runs_.data();
     };
     while (const std::size_t size = wire::read_train(datagrams, streams_.count(), *end)) {
       live = wire::is_live(wire::TrunkKind{datagrams.bytes.front()});
+      if (live) tally.big.note_run(*end);
       ++end;
       hand_over();
       datagrams.bytes = datagrams.bytes.subspan(size);
@@ -73,6 +79,9 @@ class Station : public Machine {
       const bool good = live || kind == wire::TrunkKind::backlog
                             ? wire::read_runs(body, streams_.count(), end)
                             : kind == wire::TrunkKind::control && on_trunk_control(now, port, body);
+      const bool big = end != start && start->big;
+      tally.live_datagrams += live && !big ? 1 : 0;
+      for (const Run* run = start; live && big && run != end; ++run) tally.big.note_run(*run);
       for (const Run* run = start; run != end; ++run) prefetch_for(run->stream);
       // Each label says where the next is, so without this the walk would wait for every one.
       prefetch(body.data() + 2 * (body.size() + wire::kKindBytes) - wire::kKindBytes,
@@ -107,11 +116,14 @@ class Station : public Machine {
   Slots& slots() { return slots_; }
   Joins& joins() { return joins_; }
   Forwarder& forwarder() { return forwarder_; }
+  const Forwarder& forwarder() const { return forwarder_; }
 
  private:
   void await_kin(LocalTime now, PortId port, Datagrams datagrams);
   bool on_trunk_control(LocalTime now, PortId port, Bytes body);
   void on_cue(LocalTime now, PortId port, wire::Cue cue);
+  void take_confirmation(LocalTime now, PortId port, const std::optional<Run>& newest);
+  void follow_kernel(LocalTime now);
   void set_pace(const Plant& plant);
   LocalTime next_wake(LocalTime now, PlantTime time) const;
   void pass_alarm(LocalTime now);

@@ -19,11 +19,13 @@ constexpr Nanos kLoading = 1s;         // but CPUs that are still full after thi
 constexpr Nanos kStallPeriod = 5s;
 
 constexpr int kSlowPercent = 4;  // of the time, in long stalls
+constexpr int kAmpleRest = 2;    // times as long asleep as late, which leaves room for twice the work
 
 constexpr std::chrono::duration<double> kRecently = 100ms;
 constexpr std::chrono::duration<double> kUsually = 600ms;  // so that a big salvo's work hardly counts
-constexpr double kBrim = 0.05;  // over the mark: there is then no room for a big salvo
-constexpr double kSaturated = 0.93;
+constexpr double kBrim = 0.05;    // over the mark: there is then no room for a big salvo
+constexpr double kNoRoom = 0.85;  // from about 90% every turn waits, and frames are lost
+constexpr double kFlatOut = 0.93;
 constexpr double kMarkStep = 0.06;
 constexpr double kLowestMark = 0.6;
 constexpr std::chrono::duration<double> kMarkMemory = 10s;  // for each step back up
@@ -52,16 +54,25 @@ void StrainGauge::Alarm::note(Nanos age, Nanos change) {
   if (on) hold = std::clamp(relapse ? 2 * hold : 0ns, kShortestHold, kLongestHold);
 }
 
-Strain StrainGauge::begin_turn(LocalTime now, double cpu_share) {
+Strain StrainGauge::begin_turn(LocalTime now, double cpu_share, double kernel_share) {
   Nanos late = now - std::min(due_, now);
-  const Nanos elapsed = std::clamp(now - std::exchange(last_, now), 0ns, late > kLateTurn ? kOneTurn : 1s);
+  const bool kernel_is_full =
+      kernel_share > kNoRoom;  // which can keep every turn back for as long as a pause
+  const bool may_be_a_pause = late > kLateTurn && !kernel_is_full;
+  const Nanos elapsed = std::clamp(now - std::exchange(last_, now), 0ns, may_be_a_pause ? kOneTurn : 1s);
   age_ += elapsed;
   if (age_ < kLoading) return Strain::none;
+  // Media that waits for the kernel need make no turn late, since the process may run as soon as it wakes.
+  cpu_share = std::max(cpu_share, kernel_share);
+  if (kernel_is_full) late_at_ = age_;
   if (age_ - elapsed < kLoading) recent_share_ = usual_share_ = cpu_share;
-  if (age_ < kStartingUp && cpu_share < full_at_) late = std::min(late, kLateTurn);
+  if (is_starting_up() && cpu_share < full_at_) late = std::min(late, kLateTurn);
   note(late, elapsed);
   note_share(cpu_share, elapsed);
-  const Strain found = overloaded_.on ? (swamped_.on ? Strain::swamped : Strain::overloaded)
+  const Strain overload = swamped_.on     ? Strain::swamped
+                          : saturated_.on ? Strain::saturated
+                                          : Strain::overloaded;
+  const Strain found = overloaded_.on ? overload
                        : full_        ? Strain::full
                        : slow_.on     ? Strain::slow
                                       : Strain::none;
@@ -75,6 +86,8 @@ void StrainGauge::announce(Strain strain) {
     spdlog::info("keeping up again");
   } else if (strain == Strain::full) {
     spdlog::warn("its CPUs are full ({:.0f}%): give this host fewer processes", 100 * recent_share_);
+  } else if (strain == Strain::saturated) {
+    spdlog::warn("its CPUs are saturated ({:.0f}%), so takes of new flows are refused", 100 * recent_share_);
   } else {
     spdlog::warn("falling behind ({}), by up to {} ms: give this process more CPU time", name_of(strain),
                  longest_.front() / 1ms);
@@ -112,9 +125,17 @@ void StrainGauge::note(Nanos late, Nanos elapsed) {
   if (late > kLateTurn) late_at_ = age_;
   // While it is full nothing comes back, so a lowered mark has nothing to guard against, and would stay low.
   const double mark = strain() >= Strain::full ? kFullAt : full_at_;
-  const bool brimming =
-      (lasting_share() > mark + kBrim || recent_share_ > kSaturated) && age_ < late_at_ + kLately;
-  overloaded_.note(age_, late > kLateTurn || brimming ? elapsed : -2 * elapsed);
+  // With no room, a lull in the takes is no recovery. The next surge would find it asking for late media
+  // again.
+  const bool brimming = (lasting_share() > mark + kBrim || recent_share_ > kFlatOut) &&
+                        age_ < late_at_ + (overloaded_.on ? kCalm : kLately);
+  // A node that sleeps for most of a frame wakes to a frame's media, and reading that makes every turn late.
+  // With that much time to sleep it is in no overload, though it may not be out of one yet.
+  const bool rested = !overloaded_.on && elapsed - lost > kAmpleRest * lost;
+  overloaded_.note(age_, (late > kLateTurn && !rested) || brimming ? elapsed : -2 * elapsed);
+  // Giving up a plane shows in the recent share at once, so this counts only what is left.
+  const bool no_room = overloaded_.on && brimming && lasting_share() > kNoRoom;
+  saturated_.note(age_, no_room ? elapsed / kSheddingTakes : -elapsed);
   const Nanos behind = std::max(elapsed, std::min(late, kLongestTurn));
   // One that has skipped frames is on time for a few turns, which must not undo a long spell of late ones.
   const Nanos relief = swamped_.on || !overloaded_.on ? elapsed : 2 * elapsed / kSheddingTakes;
@@ -138,6 +159,8 @@ bool StrainGauge::take_recovery() {
   longest_ = this_period_ = {};
   return true;
 }
+
+bool StrainGauge::is_starting_up() const { return age_ < kStartingUp; }
 
 void StrainGauge::note_queue() { slow_.note(age_, kFullDebt); }
 

@@ -17,7 +17,7 @@ class StrainGauge {
   explicit StrainGauge(LocalTime now) : last_(now) {}
 
   // For every turn. The second is given when the next is due, and returns that.
-  Strain begin_turn(LocalTime now, double cpu_share = 0);
+  Strain begin_turn(LocalTime now, double cpu_share = 0, double kernel_share = 0);
   LocalTime expect_turn(LocalTime due) { return due_ = std::max(due, last_); }
 
   Strain strain() const { return strain_; }  // for any thread
@@ -27,11 +27,12 @@ class StrainGauge {
 
   // The third longest stall of the last 5 to 10 s, since one or two say little of the next. Waits for CPUs
   // that the plant itself fills are no stalls: working ahead of them would only add to the load.
-  Nanos recurring_stall() const { return overloaded_.on && recent_share_ > full_at_ ? 0ns : longest_.back(); }
-  Nanos longest_stall() const { return longest_.front(); }
+  Nanos recurring_stall() const { return fills_its_cpus() ? 0ns : longest_.back(); }
+  Nanos longest_stall() const { return fills_its_cpus() ? 0ns : longest_.front(); }
 
   // True once, when the long waits of an overload are over. They say nothing of the turns to come.
   bool take_recovery();
+  bool is_starting_up() const;  // nor do the waits of its first seconds
 
   void count(const CounterSink& sink) const;
 
@@ -53,6 +54,7 @@ class StrainGauge {
 
   void note(Nanos late, Nanos elapsed);
   void note_share(double cpu_share, Nanos elapsed);
+  bool fills_its_cpus() const { return overloaded_.on && recent_share_ > full_at_; }
   double lasting_share() const { return std::min(recent_share_, usual_share_); }
   void announce(Strain strain);
 
@@ -61,6 +63,7 @@ class StrainGauge {
   Nanos age_{0};  // which no step of the oscillator moves far
   Alarm slow_;
   Alarm overloaded_;
+  Alarm saturated_;
   Alarm swamped_;
   bool full_ = false;
   bool share_explains_ = false;  // the last overload

@@ -11,9 +11,6 @@ namespace fabric {
 
 using wire::Run;
 using wire::StreamId;
-using PortMask = std::uint64_t;
-
-constexpr PortMask port_bit(PortId port) { return PortMask{1} << port; }
 
 // Red streams come first, so that a router of one plane touches half of its tables. Those of flows that a
 // later edition added follow in pairs, so that no label changes.
@@ -64,12 +61,19 @@ struct PacketRange {
   static constexpr std::uint32_t kLongest = 0x7FFF'FFFF;
 
   std::uint32_t first = 0;
-  std::uint32_t count = 0;  // 0: up to the newest
-  bool repair = false;      // a node has missed them
+  std::uint32_t count = 0;    // 0: up to the newest
+  bool repair = false;        // a node has missed them
+  std::uint16_t trip_ms = 0;  // the round trip from here to who asked
 
   std::uint32_t length() const { return count == 0 ? kLongest : count; }
   bool contains(std::uint32_t sequence) const { return offset(sequence) < length(); }
   std::uint32_t offset(std::uint32_t sequence) const { return sequence - first; }
+  // Takes in the range that follows it, if that does.
+  bool extend(PacketRange next) {
+    if (count == 0 || count >= kLongest - next.count || offset(next.first) != count) return false;
+    count += next.count;
+    return true;
+  }
   bool covers(PacketRange other) const {
     return contains(other.first) && (count == 0 || offset(other.first) + other.length() <= count);
   }

@@ -29,7 +29,7 @@ void Trunks::take_edition(const Plant& plant, ProcessId self) {
 }
 
 std::size_t Trunks::control_room(PortId port) const {
-  constexpr std::size_t kFixedFields = 64;
+  constexpr std::size_t kFixedFields = 96;
   return datagram_bytes_[port] - wire::kControlSpare - kFixedFields - Kinship::kBytes;
 }
 
@@ -41,6 +41,20 @@ void Trunks::send(PortId port, Lane lane, wire::TrunkMessage& message) {
   message.SerializeWithCachedSizesToArray(&control_[wire::kKindBytes]);
   io_.send_trunk(port, lane, {control_, control_.size()});
   message.Clear();
+}
+
+void Trunks::send_spans(PortId port) {
+  constexpr std::size_t kSpanBytes = 24;
+  wire::TrunkMessage message;
+  for (const auto& [stream, span] : live_[port].spans_.take()) {
+    if ((message.spans_size() + 1) * kSpanBytes > control_room(port)) send(port, Lane::live, message);
+    wire::SpanSent& said = *message.add_spans();
+    said.set_stream(stream);
+    said.set_first(span.first);
+    said.set_length(span.end - span.first);
+    said.set_packets(span.packets);
+  }
+  if (message.spans_size() > 0) send(port, Lane::live, message);
 }
 
 void Trunks::flush_live(PortId port, wire::Cue cue) { live_[port].packer_.flush(cue); }

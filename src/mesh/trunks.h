@@ -6,6 +6,7 @@
 #include "mesh/big_runs.h"
 #include "mesh/kinship.h"
 #include "mesh/run_packer.h"
+#include "mesh/spans.h"
 #include "mesh/streams.h"
 
 namespace fabric {
@@ -15,17 +16,23 @@ class TrunkQueue {
  public:
   TrunkQueue(Io& io, BigRuns& big, const BigRuns::Way& way);
 
-  void add(const Run& run) {
+  [[gnu::always_inline]] void add(const Run& run) {
     bytes_ += run.label_bytes() + run.size();
     if (run.big) [[unlikely]] {
-      big_bytes_ += run.label_bytes() + run.size();
+      big_bytes_ += run.size();
+      if (way_.kind == wire::TrunkKind::live) spans_.add(run.stream, {run.first, run.end(), run.count});
       return big_->add(way_, run);
     }
     packer_.add(run);
   }
 
-  std::uint64_t bytes() const { return bytes_; }                    // ever queued
-  std::uint64_t slot_bytes() const { return bytes_ - big_bytes_; }  // those of them that waited for a slot
+  // By the kernel.
+  void note_sent(std::uint64_t bytes) { bytes_ += bytes; }
+  void note_sent(StreamId stream, const PacketSpan& span) { spans_.add(stream, span); }
+
+  std::uint64_t bytes() const { return bytes_; }                   // ever queued
+  std::uint64_t big_bytes() const { return big_bytes_; }           // of those
+  std::uint32_t datagrams() const { return packer_.datagrams(); }  // in which all but big runs have left
 
  private:
   friend class Trunks;
@@ -35,6 +42,7 @@ class TrunkQueue {
   std::uint64_t big_bytes_ = 0;
   BigRuns* big_;
   BigRuns::Way way_;
+  SpansSent spans_;
 };
 
 class Trunks {
@@ -43,10 +51,13 @@ class Trunks {
 
   void take_edition(const Plant& plant, ProcessId self);
 
+  Io& io() const { return io_; }
   std::size_t port_count() const { return live_.size(); }
   TrunkQueue& live(PortId port) { return live_[port]; }
   TrunkQueue& backlog(PortId port) { return backlog_[port]; }
   std::uint64_t bytes_sent(PortId port) const { return live_[port].bytes() + backlog_[port].bytes(); }
+
+  std::size_t datagram_bytes(PortId port) const { return datagram_bytes_[port]; }
 
   // How much of a control message's size is free for its lists.
   std::size_t control_room(PortId port) const;
@@ -56,6 +67,7 @@ class Trunks {
 
   // Numbers and signs the message, sends it, and clears it for reuse.
   void send(PortId port, Lane lane, wire::TrunkMessage& message);
+  void send_spans(PortId port);  // after each hello
 
   void flush_live(PortId port, wire::Cue cue);  // which is sent even if nothing else is
   void flush_live();                            // with no cue

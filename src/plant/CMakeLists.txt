@@ -1,6 +1,6 @@
 find_package(tomlplusplus REQUIRED)
 find_library(UTF8PROC libutf8proc.a REQUIRED)
-fabric_library(plant fabric_io fmt::fmt Boost::headers)
+fabric_library(plant fabric_wire fmt::fmt Boost::headers)
 target_link_libraries(fabric_plant PRIVATE Boost::url tomlplusplus::tomlplusplus ${UTF8PROC})
 
 # Abseil reads time zones. Its archives, since its shared form would load libstdc++ into every process.

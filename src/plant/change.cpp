@@ -5,19 +5,51 @@
 #include <algorithm>
 #include <utility>
 
+#include "plant/panels.h"
+#include "plant/renumber.h"
 #include "plant/timetable.h"
 
 namespace fabric {
 namespace {
 
 using Ids = Numbering::Ids;
-using IdsByName = std::unordered_map<std::string, std::uint32_t>;
 
-template <class Same>
-void number(Ids& ids, const IdsByName& known, const std::string& name, Same same) {
-  const auto found = known.find(name);
-  ids.of.push_back(found != known.end() && same(found->second) ? found->second : ids.rows++);
+// Most things follow the one that they followed before, which spares the look-up.
+template <class Table, class Same>
+void number(Ids& ids, const Table& table, const NameIds& known, const std::string& name, Same same) {
+  std::uint32_t id = ids.of.empty() ? 0 : ids.of.back() + 1;
+  if (id >= table.size() || table[id].removed || table[id].name != name) {
+    const NameIds::Entry* found = known.find(name);
+    id = found != known.end() ? found->second : table.size();
+  }
+  ids.of.push_back(id < table.size() && same(id) ? id : ids.rows++);
 }
+
+// What a node cannot change in place, but for the levels. The fields are all named here, so that a new one
+// cannot be overlooked.
+auto fixed_fields(const Destination& destination) {
+  const auto& [name, label, node, rate, link_offset, planes, removed, levels, first_route, pruned_of_several,
+               stated_offset, offset_changes, tolerance] = destination;
+  return std::tie(rate, planes, tolerance);
+}
+
+// Compares rows of two tables. Rows are shared, so the same pair comes again and again.
+template <class Row>
+class RowMatches {
+ public:
+  RowMatches(const Rows<Row>& ones, const Rows<Row>& others) : ones_(ones), others_(others) {}
+
+  bool holds(std::uint32_t one, std::uint32_t other, const auto& match) {
+    const Row*& matched = matched_[ones_.place(one)];
+    if (matched != &others_[other] && match(ones_[one], others_[other])) matched = &others_[other];
+    return matched == &others_[other];
+  }
+
+ private:
+  const Rows<Row>& ones_;
+  const Rows<Row>& others_;
+  std::vector<const Row*> matched_ = std::vector<const Row*>(ones_.stored().size());
+};
 
 Link without_asymmetry(Link link) {
   const Nanos even = std::min(link.injected.a_to_b.delay, link.injected.b_to_a.delay);
@@ -48,11 +80,48 @@ class Numberer {
 
   const Numbering& ids() const { return ids_; }
 
-  void number_processes(const Plant& file) {
+  // Values are drawn by id, so it is read again whenever the ids turn out to be others.
+  Plant number_topology(const TopologyReader& read) {
+    Plant file = read({});
     for (const Process& process : file.processes)
-      number(ids_.processes, running_.process_ids, process.name, [](ProcessId) { return true; });
+      number(ids_.processes, running_.processes, running_.process_ids, process.name,
+             [](ProcessId) { return true; });
+    match_links(file);
+    if (!are_positions(ids_.processes) || !are_positions(ids_.links))
+      file = read({ids_.processes.of, ids_.links.of});
+    const std::uint32_t links = ids_.links.rows;
+    replace_altered_links(file);
+    if (ids_.links.rows > links) file = read({ids_.processes.of, ids_.links.of});
+    return file;
   }
 
+  void number_sources(const Plant& file) {
+    RowMatches flows(file.flows, running_.flows);
+    for (const Source& source : file.sources) {
+      number(ids_.sources, running_.sources, running_.source_ids, source.name,
+             [&](SourceId id) { return same(source, running_.sources[id], flows); });
+      const SourceId id = ids_.sources.of.back();
+      for (std::size_t level = 0; level < source.flows.size(); ++level)
+        ids_.flows.of.push_back(id < running_.sources.size() ? running_.sources[id].flows[level]
+                                                             : ids_.flows.rows++);
+    }
+  }
+
+  void number_destinations(const Plant& file) {
+    std::pair<const Level*, const Level*> alike;  // an entry's destinations share their levels
+    for (const Destination& given : file.destinations) {
+      number(ids_.destinations, running_.destinations, running_.destination_ids, given.name,
+             [&](DestinationId id) {
+               const Destination& known = running_.destinations[id];
+               const std::pair levels(given.levels.data(), known.levels.data());
+               if (levels != alike && given.levels == known.levels) alike = levels;
+               return levels == alike && ids_.processes.of[given.node] == known.node &&
+                      fixed_fields(given) == fixed_fields(known);
+             });
+    }
+  }
+
+ private:
   // A link has no name. An asymmetry may be drawn by the id that is sought, so it is compared afterwards.
   void match_links(const Plant& file) {
     ids_.links = {.rows = static_cast<std::uint32_t>(running_.links.size())};
@@ -77,42 +146,20 @@ class Numberer {
     }
   }
 
-  void number_sources(const Plant& file) {
-    for (const Source& source : file.sources) {
-      number(ids_.sources, running_.source_ids, source.name,
-             [&](SourceId id) { return same(file, source, id); });
-      const SourceId id = ids_.sources.of.back();
-      for (std::size_t level = 0; level < source.flows.size(); ++level)
-        ids_.flows.of.push_back(id < running_.sources.size() ? running_.sources[id].flows[level]
-                                                             : ids_.flows.rows++);
-    }
-  }
-
-  void number_destinations(const Plant& file) {
-    for (Destination destination : file.destinations) {
-      destination.node = ids_.processes.of[destination.node];
-      number(ids_.destinations, running_.destination_ids, destination.name, [&](DestinationId id) {
-        destination.label = running_.destinations[id].label;
-        destination.first_route = running_.destinations[id].first_route;
-        return destination == running_.destinations[id];
-      });
-    }
-  }
-
- private:
   Link with_ids(Link link) const {
     link.a = ids_.processes.of[link.a];
     link.b = ids_.processes.of[link.b];
     return link;
   }
 
-  bool same(const Plant& file, Source source, SourceId id) const {
-    const Source& known = running_.sources[id];
-    const bool same_flows = std::ranges::equal(source.flows, known.flows, [&](FlowId given, FlowId kept) {
-      Flow flow = file.flows[given];
+  bool same(Source source, const Source& known, RowMatches<Flow>& flows) const {
+    const auto same_flow = [&](Flow flow, const Flow& kept) {
       flow.node = ids_.processes.of[flow.node];
       for (ProcessId& router : flow.via) router = ids_.processes.of[router];
-      return without_tuning(flow) == without_tuning(running_.flows[kept]);
+      return without_tuning(std::move(flow)) == without_tuning(kept);
+    };
+    const bool same_flows = std::ranges::equal(source.flows, known.flows, [&](FlowId given, FlowId kept) {
+      return flows.holds(given, kept, same_flow);
     });
     source.node = ids_.processes.of[source.node];
     source.label = known.label;
@@ -143,6 +190,13 @@ void compare_settings(const Plant& running, const Plant& next, std::vector<std::
     settings["tick"] = plant.tick == choose_tick(plant) ? 0 : plant.tick.count();
     settings["house_rate"] = frame_period(plant.house_rate).count();
     settings["allow_faults"] = plant.allow_faults ? 1 : 0;
+    const PanelSpec panels = plant.panels ? *plant.panels : PanelSpec{};
+    // With no port to tell it by, this shows whether the replicas run their thread for panels.
+    if (plant.panels && !panels.swp08_port && !panels.videohub_port && !panels.tally_port)
+      settings["tally"] = 1;
+    if (panels.swp08_port) settings["panels.swp08"] = *panels.swp08_port;
+    if (panels.videohub_port) settings["panels.videohub"] = *panels.videohub_port;
+    if (panels.tally_port) settings["tally.port"] = *panels.tally_port;
     return settings;
   };
   std::map<std::string, std::uint64_t> differing;
@@ -162,6 +216,8 @@ void compare_processes(const Plant& running, const Plant& next, std::vector<std:
     const char* what = was.role != is.role                                            ? "role"
                        : was.host != is.host                                          ? "host"
                        : was.address != is.address || was.interfaces != is.interfaces ? "address"
+                       : was.first_port != is.first_port                              ? "port"
+                       : was.ring_layout != is.ring_layout                            ? "ring_layout"
                        : was.clock != is.clock                                        ? "clock"
                                                                                       : nullptr;
     if (what != nullptr) causes.push_back(fmt::format("the {} of \"{}\" differs", what, was.name));
@@ -170,21 +226,33 @@ void compare_processes(const Plant& running, const Plant& next, std::vector<std:
 
 }  // namespace
 
-std::shared_ptr<const Plant> next_edition(const Plant& running, std::uint64_t first_catalog,
-                                          const PlantText& text, PlantTime now) {
-  const std::uint64_t seed = running.edition.seed;
+std::shared_ptr<Plant> next_edition(const Plant& running, std::uint64_t first_catalog, const PlantText& text,
+                                    PlantTime now, const AskedOffsets& asked) {
   Numberer numberer(running);
-  const Numbering& ids = numberer.ids();
-  const auto parse = [&] { return parse_plant(text, seed, {running.name, ids.processes.of, ids.links.of}); };
-  Plant file = parse();
-  numberer.number_processes(file);
-  numberer.match_links(file);
-  file = parse();
-  numberer.replace_altered_links(file);
+  Plant file = parse_plant(text, running.edition.seed,
+                           {running.name, std::bind_front(&Numberer::number_topology, &numberer)});
   numberer.number_sources(file);
   numberer.number_destinations(file);
-  check_limits(ids);
-  return read_record(write_record(running, first_catalog, file, ids, now), seed);
+  check_limits(numberer.ids());
+  return make_edition(running, first_catalog, std::move(file), numberer.ids(), now, asked);
+}
+
+Footprint footprint(const Plant& running, const Plant& next) {
+  Footprint found{std::vector<bool>(next.flows.size(), true), std::vector<bool>(next.processes.size())};
+  RowMatches flows(next.flows, running.flows);
+  for (FlowId id = 0; id < running.flows.size(); ++id)
+    found.flows[id] = !next.flows[id].removed && !flows.holds(id, id, std::equal_to());
+  const auto add_link = [&](const Plant& plant, LinkId id) {
+    const Link& link = plant.links[id];
+    const auto is_router = [&](ProcessId end) { return plant.processes[end].role == Role::router; };
+    for (const ProcessId end : {link.a, link.b}) found.relinked[end] = !is_router(end);
+    found.has_links = true;
+    found.has_trunks = found.has_trunks || (link.media && is_router(link.a) && is_router(link.b));
+  };
+  const Delta links = delta(running.links, next.links);
+  for (const LinkId id : links.removed) add_link(running, id);
+  for (const LinkId id : links.added) add_link(next, id);
+  return found;
 }
 
 std::vector<std::string> needs_restart(const Plant& running, const Plant& next) {

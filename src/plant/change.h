@@ -24,10 +24,19 @@ Delta delta(const Table& before, const Table& after) {
 }
 
 // The edition that the file makes of `running`. A source, destination or link keeps its id if no more than
-// its label, first route or foreign inputs' settings differ, and is otherwise replaced. Throws PlantError for
-// a mistake in the file.
-std::shared_ptr<const Plant> next_edition(const Plant& running, std::uint64_t first_catalog,
-                                          const PlantText& text, PlantTime now);
+// its label, first route, link offset or foreign inputs' settings differ, and is otherwise replaced. Throws
+// PlantError for a mistake in the file.
+std::shared_ptr<Plant> next_edition(const Plant& running, std::uint64_t first_catalog, const PlantText& text,
+                                    PlantTime now, const AskedOffsets& asked = {});
+
+// What may travel differently in the next edition. Whatever this leaves out need not be judged again.
+struct Footprint {
+  std::vector<bool> flows;     // that are added or retuned
+  std::vector<bool> relinked;  // by process: nodes and replicas that gain or lose a link. No path passes them
+  bool has_links = false;      // any is added or removed
+  bool has_trunks = false;     // one for media between two routers is, so any path may move
+};
+Footprint footprint(const Plant& running, const Plant& next);
 
 // The differences that running processes cannot take up, whatever is routed.
 std::vector<std::string> needs_restart(const Plant& running, const Plant& next);

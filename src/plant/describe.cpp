@@ -10,8 +10,13 @@ std::string describe(Rate rate) {
 
 std::string describe(const Format& format) {
   if (format.essence == Essence::video) {
-    return fmt::format("{}x{}{}{} {}-bit", format.width, format.height, format.interlaced ? 'i' : 'p',
-                       describe(format.rate), format.depth);
+    std::string text = fmt::format("{}x{}{}{}", format.width, format.height, format.interlaced ? 'i' : 'p',
+                                   describe(format.rate));
+    if (format.codec != Codec::h264) text += fmt::format(" {}-bit", format.depth);
+    if (format.compressed()) text += fmt::format(" {}", names_of(format.codec).title);
+    if (format.max_bit_rate != 0)
+      text += fmt::format(" up to {:g} Mbit/s", static_cast<double>(format.max_bit_rate) / 1e6);
+    return text;
   }
   if (format.essence == Essence::data) return fmt::format("data at {} frames/s", describe(format.rate));
   return fmt::format("L{} {}-channel", format.sample_bytes * 8, format.channels);

@@ -11,7 +11,7 @@ Transits eased(const Paths& paths, const Destination& destination, const Transit
     Nanos saved = std::min(paths.lean(paths.origin(measured.flow)).captures_late, leeway) +
                   std::min(paths.lean(destination.node).outputs_early, leeway);
     for (const Port& port : paths.path(destination.node, measured.flow, plane))
-      saved += std::clamp(port.deviation - paths.measurements().spared[paths.way_in(port)], 0ns, leeway);
+      saved += std::clamp(paths.figures_in(port).excess, 0ns, leeway);
     found.in_plane[static_cast<int>(plane)] = *measured.in_plane[static_cast<int>(plane)] - saved;
   }
   return found;

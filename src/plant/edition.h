@@ -24,6 +24,8 @@ struct PlantText {
   std::string file_name;
   std::string toml;
   std::map<std::string, std::string> files;
+
+  bool operator==(const PlantText&) const = default;
 };
 
 // The place that a removed destination of the first edition still takes up in its node's ring.
@@ -57,9 +59,15 @@ struct Edition {
 
   std::optional<std::uint64_t> started_with;  // the digest of the file that this one was resumed for
 
-  // Set once they can no longer be worked out: in a later edition, or one that is pruned.
+  // Where the first edition's ports are, counted from the base, in the order that PortLayout deals them.
+  // Empty if they simply follow one another. Otherwise processes have kept those that an earlier file gave
+  // them.
+  std::vector<std::uint32_t> port_offsets;
+
+  // Set in a plant that a process runs: they take long to work out, and a later or pruned edition cannot.
   std::optional<std::uint64_t> first_catalog;
   std::optional<std::uint32_t> first_fingerprint;
+  std::optional<std::uint64_t> catalog;  // the digest of this edition's, in a replica
 
   // The rest is set only in later editions.
   Sizes first;

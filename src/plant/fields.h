@@ -35,6 +35,7 @@ class Fields {
   void allow_only(const Keys& keys) const;
   bool has(std::string_view key) const { return find(key) != nullptr; }
   bool is_table(std::string_view key) const { return has(key) && find(key)->is_table(); }
+  bool is_flag(std::string_view key) const { return has(key) && find(key)->is_boolean(); }
   bool is_on(std::string_view key) const;  // present, and not `false`
 
   // A reader with no fallback requires its key.

@@ -9,4 +9,6 @@ namespace fabric {
 // Figures are rounded up to it.
 inline constexpr Nanos kFigureStep = 250us;
 
+inline constexpr std::int64_t kRateStep = 100'000;  // bits a second
+
 }  // namespace fabric

@@ -2,11 +2,16 @@
 
 namespace fabric {
 
+// The stream that would be marked decides, if it is one that arrival can place.
+bool accepts_arrival(const Plant& plant, FlowId earlier, FlowId later) {
+  const Flow& decides = plant.flows[floats(plant.flows[later]) ? later : earlier];
+  return floats(decides) && decides.sync_by_arrival;
+}
+
 bool is_vouched_for(const Plant& plant, Stamped earlier, Stamped later, bool one_clock) {
   const Flow& first = plant.flows[earlier.flow];
   const Flow& second = plant.flows[later.flow];
-  // The stream that would be marked decides, if it is one that arrival can place.
-  if (floats(second) ? second.sync_by_arrival : floats(first) && first.sync_by_arrival) return true;
+  if (accepts_arrival(plant, earlier.flow, later.flow)) return true;
   // The plant's own flows have no cohort, nor have locked streams that play at the time of their capture.
   if (earlier.cohort == Cohort{} && later.cohort == Cohort{}) return !floats(first) && !floats(second);
   if (!earlier.cohort.is_in_step_with(later.cohort)) return false;

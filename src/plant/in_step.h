@@ -9,13 +9,17 @@ namespace fabric {
 // A foreign stream that is not locked lies where its node has put it, and not at the time of its capture.
 inline bool floats(const Flow& flow) { return (flow.input || flow.spare) && !flow.locked_within; }
 
+// Whether the plant file lets arrival alone place one against the other. `later` is the later level of the
+// destination.
+bool accepts_arrival(const Plant& plant, FlowId earlier, FlowId later);
+
 struct Stamped {
   FlowId flow = kNoFlow;
   Cohort cohort;
 };
 
-// True if their stamps show it, or the plant file accepts arrival in place of that. `later` is the later
-// level of the destination. `one_clock` says that one run of one node has stamped both.
+// True if their stamps show it, or the plant file accepts arrival in place of that.
+// `one_clock` says that one run of one node has stamped both.
 bool is_vouched_for(const Plant& plant, Stamped earlier, Stamped later, bool one_clock);
 
 // Whether their node moves one to keep it in step with the other.

@@ -6,8 +6,9 @@
 #include <boost/url/parse.hpp>
 #include <fstream>
 
+#include "plant/coded.h"
 #include "plant/key_depth.h"
-#include "plant/networks.h"
+#include "plant/link_offsets.h"
 #include "plant/sections.h"
 #include "plant/text.h"
 #include "plant/timetable.h"
@@ -17,8 +18,9 @@ namespace fabric {
 namespace {
 
 constexpr std::uintmax_t kMaxFileBytes = 64 << 20;
-constexpr std::string_view kSections[] = {"lists", "formats", "defaults", "registry",    "router",
-                                          "node",  "link",    "source",   "destination", "audience"};
+constexpr std::string_view kSections[] = {"lists",  "formats", "defaults", "registry",    "router",
+                                          "node",   "link",    "source",   "destination", "audience",
+                                          "panels", "tally",   "gateway"};
 
 toml::table parse_toml(std::string_view text, std::string_view file_name) {
   plant_file::check_key_depth(text, file_name);
@@ -27,14 +29,6 @@ toml::table parse_toml(std::string_view text, std::string_view file_name) {
   } catch (const toml::parse_error& error) {
     plant_file::fail_at(error.source(), error.description());
   }
-}
-
-std::vector<Network> read_networks(const plant_file::Fields& root, std::string_view key) try {
-  std::vector<Network> networks;
-  for (const std::string& text : root.names(key)) networks.push_back(parse_network(text));
-  return networks;
-} catch (const std::invalid_argument& error) {
-  root.fail(key, error.what());
 }
 
 std::uint64_t add_to_digest(std::uint64_t digest, std::string_view text) {
@@ -75,15 +69,33 @@ std::string decoded(std::string_view bytes, const std::filesystem::path& file) {
 }
 
 Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, std::uint64_t seed,
-            const Inheritance& inherited) {
+            const Inheritance& inherited, std::set<std::string>* binary = nullptr) {
   using namespace plant_file;
   const toml::table table = parse_toml(text.toml, text.file_name);
   const Fields root(table);
-  root.allow_only({"name",         "house_rate",       "time_zone",       "tick",
-                   "allow_faults", "allowed_origins",  "nmos_registries", "dns_sd",
-                   "dscp",         "allowed_networks", "lists",           "formats",
-                   "defaults",     "registry",         "router",          "node",
-                   "link",         "source",           "destination",     "audience"});
+  root.allow_only({"name",
+                   "house_rate",
+                   "time_zone",
+                   "tick",
+                   "allow_faults",
+                   "allowed_origins",
+                   "nmos_registries",
+                   "dns_sd",
+                   "dscp",
+                   "allowed_networks",
+                   "lists",
+                   "formats",
+                   "defaults",
+                   "registry",
+                   "router",
+                   "node",
+                   "link",
+                   "source",
+                   "destination",
+                   "audience",
+                   "panels",
+                   "tally",
+                   "gateway"});
   root.table("defaults").allow_only({"process", "link", "source", "destination"});
 
   const std::string stem = std::filesystem::path(text.file_name).stem();
@@ -113,13 +125,21 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
       plant.edition.objections.push_back(
           fmt::format(R"(nmos_registries: "{}" must be only a host and a port)", url));
   }
-  read_processes(root, {seed, inherited.processes}, plant);
-  read_links(root, {~seed, inherited.links}, plant);
+  const auto with_topology = [&](const TopologyIds& ids) {
+    Plant with = plant;
+    read_processes(root, {seed, ids.processes}, with);
+    read_links(root, {~seed, ids.links}, with);
+    return with;
+  };
+  plant = inherited.read_topology ? inherited.read_topology(with_topology) : with_topology({});
   std::map<std::string, std::string> as_saved = text.files;
-  read_endpoints(root, {folder, text.files, as_saved}, plant);
-  read_first_routes(root, seed, plant);
+  const std::vector<std::size_t> counts = read_endpoints(root, {folder, text.files, as_saved, binary}, plant);
+  read_first_routes(root, counts, seed, plant);
+  read_panels(root, plant);
+  for (const GatewaySpec& gateway : read_gateways(root, plant)) plant.gateways.push_back(gateway.place());
   plant.tick = root.has("tick") ? root.duration("tick", 100us, kLongestBeat, 0ns) : choose_tick(plant);
   set_slot_phases(plant);
+  start_auto_offsets(plant);
 
   std::uint64_t digest = add_to_digest(0, table);
   std::uint64_t verbatim = digest;
@@ -148,6 +168,19 @@ const std::string& plant_file::Attachments::read(const std::string& name) const 
   std::string content = decoded(bytes, *folder / name);
   as_saved[name] = std::move(bytes);
   return files[name] = std::move(content);
+}
+
+std::vector<std::uint8_t> plant_file::Attachments::read_binary(const std::string& name) const {
+  if (folder && !files.contains(name))
+    files[name] = as_saved[name] = to_base64(read_text_file(*folder / name));
+  if (binary != nullptr) binary->insert(name);
+  return from_base64(read(name));
+}
+
+std::set<std::string> files_in_base64(const PlantText& text) {
+  std::set<std::string> names;
+  parse(text, std::nullopt, 0, {}, &names);
+  return names;
 }
 
 Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64_t seed) {

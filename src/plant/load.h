@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <stdexcept>
 #include <string_view>
 
@@ -20,11 +21,19 @@ Plant parse_plant(std::string_view toml, std::string_view file_name = "plant", s
 // A plant whose file gives no name is called `name`, or else after the file.
 Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0, const std::string& name = {});
 
+// By position in the file: the ids that values are drawn by. If empty, they are the positions themselves.
+struct TopologyIds {
+  std::span<const ProcessId> processes;
+  std::span<const LinkId> links;
+};
+using TopologyReader = std::function<Plant(const TopologyIds&)>;  // its plant has only processes and links
+
 // What a later edition takes over from the running plant.
 struct Inheritance {
-  std::string name;                  // it stands unless the file says otherwise
-  std::vector<ProcessId> processes;  // by position in the file: the ids that values are drawn by
-  std::vector<LinkId> links;
+  std::string name;  // it stands unless the file says otherwise
+
+  // Returns what the reader gives for the right ids, which it may have to read the topology to find.
+  std::function<Plant(const TopologyReader&)> read_topology = {};
 };
 
 // Reads nothing from disk.

@@ -18,12 +18,15 @@ Network parse_network(const std::string& text) {
   return {network.network().to_uint(), network.netmask().to_uint()};
 }
 
+bool is_within(const std::vector<Network>& networks, std::uint32_t address) {
+  return std::ranges::any_of(
+      networks, [address](const Network& network) { return (address & network.mask) == network.address; });
+}
+
 bool may_reach(const Plant& plant, const std::string& address) {
   boost::system::error_code error;
   const std::uint32_t number = ip::make_address_v4(address, error).to_uint();
-  return !error && std::ranges::any_of(plant.allowed_networks, [number](const Network& network) {
-    return (number & network.mask) == network.address;
-  });
+  return !error && is_within(plant.allowed_networks, number);
 }
 
 Interface interface_at(const Process& process, const std::string& address) {

@@ -8,6 +8,8 @@ namespace fabric {
 // "10.1.0.0/16", or one address. Throws std::invalid_argument.
 Network parse_network(const std::string& text);
 
+bool is_within(const std::vector<Network>& networks, std::uint32_t address);
+
 // Whether `address` is an IPv4 number within `allowed_networks`. A name never is: it could resolve anywhere.
 bool may_reach(const Plant& plant, const std::string& address);
 

@@ -33,8 +33,7 @@ void Paths::take_edition(const Plant& plant) {
   plant_ = &plant;
   up_.resize(plant.links.size(), false);
   usable_.resize(plant.links.size(), kNeither);
-  measured_.deviations.resize(plant.links.size());
-  measured_.spared.resize(2 * plant.links.size());
+  measured_.ways.resize(2 * plant.links.size());
   measured_.leans.resize(plant.processes.size());
   for (FlowId id = origins_.size(); id < plant.flows.size(); ++id)
     origins_.push_back({plant.flows[id].node, !plant.flows[id].via.empty()});
@@ -45,17 +44,11 @@ void Paths::take_edition(const Plant& plant) {
   ++version_;
 }
 
-// A removed link's row is blank, and flows cross it until it is set down.
-void Paths::note_change(LinkId link) {
-  const Link& spec = plant_->links[link];
-  ++(!spec.removed && (is_replica(spec.a) || is_replica(spec.b)) ? replica_changes_ : version_);
-}
-
 void Paths::set_link_up(LinkId link, bool up) {
   if (up_[link] == up || (up && plant_->links[link].removed)) return;
   up_[link] = up;
   const PlaneSet was = std::exchange(usable_[link], up ? media_planes(plant_->links[link]) : kNeither);
-  note_change(link);
+  ++(is_for_control(link) ? control_changes_ : version_);
   for (ProcessId node = 0; node < plant_->processes.size(); ++node) {
     for (const Plane plane : kPlanes) {
       if (was.has(plane) || usable(link, plane)) toward_[slot(node, plane)].hops.clear();
@@ -72,32 +65,43 @@ void Paths::set_drained(ProcessId process, bool drained) {
   via_hops_.clear();
 }
 
-void Paths::set_deviation(LinkId link, Nanos deviation) {
-  if (std::exchange(measured_.deviations[link], deviation) != deviation) note_change(link);
-}
-
-void Paths::set_spared(std::size_t way, Nanos spared) {
-  if (std::exchange(measured_.spared[way], spared) != spared) note_change(way / 2);
+void Paths::set_figures(std::size_t way, const WayFigures& figures) {
+  if (std::exchange(measured_.ways[way], figures) == figures) return;
+  ++(is_for_control(way / 2) ? control_changes_ : version_);
 }
 
 void Paths::set_lean(ProcessId node, Lean lean) {
-  if (std::exchange(measured_.leans[node], lean) != lean) ++(is_replica(node) ? replica_changes_ : version_);
+  if (std::exchange(measured_.leans[node], lean) == lean) return;
+  ++(plant_->processes[node].role == Role::registry ? control_changes_ : version_);
 }
 
 void Paths::set_measurements(const Measurements& all) {
-  for (LinkId link = 0; link < std::min(measured_.deviations.size(), all.deviations.size()); ++link)
-    set_deviation(link, all.deviations[link]);
   for (ProcessId id = 0; id < std::min(measured_.leans.size(), all.leans.size()); ++id)
     set_lean(id, all.leans[id]);
-  for (std::size_t way = 0; way < std::min(measured_.spared.size(), all.spared.size()); ++way)
-    set_spared(way, all.spared[way]);
+  for (std::size_t way = 0; way < std::min(measured_.ways.size(), all.ways.size()); ++way)
+    set_figures(way, all.ways[way]);
+}
+
+// An end that finds the link as the file states it may only have been slower to measure it.
+Nanos Paths::deviation(LinkId link) const {
+  const std::size_t way = 2 * std::size_t{link};
+  const auto [low, high] = std::minmax(measured_.ways[way].deviation, measured_.ways[way + 1].deviation);
+  return high > 0ns ? high : low;
+}
+
+Port Paths::measured(const Port& port) const {
+  const WayFigures& in = figures_in(port);
+  const WayFigures& out = figures_out(port);
+  const Nanos even = deviation(port.link);
+  const Nanos grown = std::max(even, 0ns);
+  const Nanos skew = std::clamp((in.excess - out.excess) / 2, -grown, grown);
+  return {port.link, port.peer, port.peer_port, even, skew};
 }
 
 Port Paths::inlet(ProcessId at, const Port& port) const {
   Port found = measured(port);
-  found.skew = measured_.leans[port.peer].captures_late + measured_.leans[at].outputs_early;
-  if (found.deviation > 0ns)
-    found.skew -= std::clamp(measured_.spared[way_in(port)], -found.deviation, found.deviation);
+  found.skew = figures_in(port).excess - std::max(found.deviation, 0ns) +
+               measured_.leans[port.peer].captures_late + measured_.leans[at].outputs_early;
   return found;
 }
 
@@ -129,6 +133,13 @@ Strain Paths::worst_strain(ProcessId at, const std::vector<Port>& path) const {
   Strain worst = strain(at);
   for (const Port& port : path) worst = std::max(worst, strain(port.peer));
   return worst;
+}
+
+bool Paths::is_for_control(LinkId link) const {
+  const Link& spec = plant_->links[link];
+  if (spec.removed) return false;  // its row is blank, and flows cross it until it is set down
+  return !spec.media || plant_->processes[spec.a].role == Role::registry ||
+         plant_->processes[spec.b].role == Role::registry;
 }
 
 bool Paths::carries_media(LinkId link) const {
@@ -225,11 +236,21 @@ const Paths::Hops& Paths::hops_to_via(FlowId flow, Plane plane) const {
   return entry->second;
 }
 
+bool Paths::heads_for_via(ProcessId at, FlowId flow, Plane plane) const {
+  if (!origins_[flow].via) return false;
+  const Hops& hops = hops_to_via(flow, plane);
+  return !hops.empty() && hops[at] != 0 && hops[at] != kUnreachable;
+}
+
+bool Paths::is_a_way_to(ProcessId at, PortId port, FlowId flow, Plane plane) const {
+  flow = whole_flow(flow);
+  const Hops& hops = heads_for_via(at, flow, plane) ? hops_to_via(flow, plane) : hops_to(origin(flow), plane);
+  return leads_closer(at, plant_->processes[at].ports[port], plane, hops);
+}
+
 std::optional<PortId> Paths::upstream(ProcessId at, FlowId flow, Plane plane) const {
-  if (origins_[flow].via) {
-    const Hops& hops = hops_to_via(flow, plane);
-    if (!hops.empty() && hops[at] != 0 && hops[at] != kUnreachable) return descend(at, flow, plane, hops);
-  }
+  flow = whole_flow(flow);
+  if (heads_for_via(at, flow, plane)) return descend(at, flow, plane, hops_to_via(flow, plane));
   Toward& known = toward(origins_[flow].node, plane);
   std::uint8_t& only = known.only_port[at];
   if (only < kMaxPorts) return only;
@@ -242,7 +263,9 @@ std::optional<PortId> Paths::upstream(ProcessId at, FlowId flow, Plane plane) co
 }
 
 std::vector<Port> Paths::path(ProcessId at, FlowId flow, Plane plane) const {
+  constexpr std::size_t kUsualHops = 8;
   std::vector<Port> ports;
+  ports.reserve(kUsualHops);
   while (const auto port = upstream(at, flow, plane)) {
     ports.push_back(inlet(at, plant_->processes[at].ports[*port]));
     at = ports.back().peer;

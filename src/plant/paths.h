@@ -8,6 +8,7 @@
 
 #include "plant/plant.h"
 #include "plant/strain.h"
+#include "plant/way_figures.h"
 
 namespace fabric {
 
@@ -22,12 +23,8 @@ struct Lean {
 
 // What the running plant measures. It changes no path, only how long each takes.
 struct Measurements {
-  std::vector<Nanos> deviations;  // by link, as in Port
-  std::vector<Lean> leans;        // by process
-
-  // By Paths::way_in: the part of the link's deviation that it was seen to gain in the other direction.
-  // Negative for the direction that gained.
-  std::vector<Nanos> spared;
+  std::vector<WayFigures> ways;  // by Paths::way_in
+  std::vector<Lean> leans;       // by process
 };
 
 // A flow takes a path with the fewest hops over media links that are up in its plane, and only routers
@@ -50,7 +47,8 @@ class Paths {
 
   // A drained router keeps its links, for clocks and control, but no path passes through it.
   void set_drained(ProcessId process, bool drained);
-  bool carries_media(LinkId link) const;  // it is up, and no router at either end is drained
+  bool carries_media(LinkId link) const;   // it is up, and no router at either end is drained
+  bool is_for_control(LinkId link) const;  // no flow ever crosses it
 
   // By process. Among equal paths, flows keep off routers that fall behind, if those are few.
   void set_strains(std::vector<Strain> strains);
@@ -61,12 +59,13 @@ class Paths {
   const std::vector<ProcessId>& crowded() const { return crowded_; }       // those that are full, or worse
   Strain worst_strain(ProcessId at, const std::vector<Port>& path) const;  // either end counts
 
-  void set_deviation(LinkId link, Nanos deviation);
-  void set_spared(std::size_t way, Nanos spared);
+  void set_figures(std::size_t way, const WayFigures& figures);
   void set_lean(ProcessId node, Lean lean);
   void set_measurements(const Measurements& all);  // which may be of an earlier edition, or a later one
   const Measurements& measurements() const { return measured_; }
-  Nanos deviation(LinkId link) const { return measured_.deviations[link]; }
+  const WayFigures& figures_in(const Port& port) const { return measured_.ways[way_in(port)]; }
+  const WayFigures& figures_out(const Port& port) const { return measured_.ways[way_in(port) ^ 1U]; }
+  Nanos deviation(LinkId link) const;  // as in Port
   Lean lean(ProcessId process) const { return measured_.leans[process]; }
 
   // A link's two directions are numbered side by side, that from its `a` first.
@@ -74,22 +73,24 @@ class Paths {
     return 2 * std::size_t{port.link} + (port.peer == plant_->links[port.link].a ? 0 : 1);
   }
 
-  // The port with its link as measured. For media that `at` receives by it, its skew has the leans too, less
-  // what that direction is spared.
-  Port measured(const Port& port) const {
-    return {port.link, port.peer, port.peer_port, measured_.deviations[port.link]};
-  }
+  // The port with its link as measured, for messages: neither way is ever shorter than the file states.
+  Port measured(const Port& port) const;
+
+  // The same for media that `at` receives by it, timed by the clocks at its ends as they lean.
   Port inlet(ProcessId at, const Port& port) const;
 
-  // Grows whenever a link or a measurement changes, unless it is a replica's. No media goes by those, and a
-  // pass over its flows holds up a node's frames.
+  // Grows whenever a flow's path or timing may have changed, and every process then goes over all its flows.
+  // So it leaves out replicas and links for control alone: losing a replica must cost the media nothing.
   std::uint64_t version() const { return version_; }
-  std::uint64_t control_version() const { return version_ + replica_changes_; }  // which counts those too
+  std::uint64_t control_version() const { return version_ + control_changes_; }  // which counts those too
 
-  ProcessId origin(FlowId flow) const { return origins_[flow].node; }
+  ProcessId origin(FlowId flow) const { return origins_[whole_flow(flow)].node; }
 
   // The port of `at` that leads toward the flow's node. None at that node, or with no path.
   std::optional<PortId> upstream(ProcessId at, FlowId flow, Plane plane) const;
+
+  // Whether a port of `at` is as short a way to the flow as upstream() is.
+  bool is_a_way_to(ProcessId at, PortId port, FlowId flow, Plane plane) const;
 
   // The inlets that a join passes on its way from `at` to the flow's node. Empty where upstream() is none.
   std::vector<Port> path(ProcessId at, FlowId flow, Plane plane) const;
@@ -118,13 +119,12 @@ class Paths {
     bool via : 1;
   };
 
-  bool is_replica(ProcessId process) const { return plant_->processes[process].role == Role::registry; }
-  void note_change(LinkId link);
   Toward& toward(ProcessId node, Plane plane) const;
   bool usable(LinkId link, Plane plane) const { return usable_[link].has(plane); }
   Hops search(ProcessId origin, Plane plane, const std::vector<ProcessId>& avoided) const;
   std::optional<PortId> descend(ProcessId at, FlowId flow, Plane plane, const Hops& hops) const;
   const Hops& hops_to_via(FlowId flow, Plane plane) const;
+  bool heads_for_via(ProcessId at, FlowId flow, Plane plane) const;
 
   const Plant* plant_ = nullptr;
   std::vector<bool> up_;
@@ -135,7 +135,7 @@ class Paths {
   std::vector<ProcessId> crowded_;
   std::vector<ProcessId> shunned_;
   std::uint64_t version_ = 0;
-  std::uint64_t replica_changes_ = 0;
+  std::uint64_t control_changes_ = 0;
   std::vector<Origin> origins_;                               // by flow
   mutable std::vector<Toward> toward_;                        // by node and plane
   mutable std::unordered_map<std::uint64_t, Hops> via_hops_;  // by flow and plane

@@ -9,6 +9,13 @@
 
 namespace fabric {
 
+// Processes tell each other apart by port, so they talk only if this is the same. Zero for the file's order.
+inline std::uint64_t ports_tag(const Edition& edition) {
+  std::uint64_t tag = 0;
+  for (const std::uint32_t offset : edition.port_offsets) tag = mix(tag, offset);
+  return tag;
+}
+
 class Pedigree {
  public:
   // `salt` is anything besides the files that both must have alike.

@@ -2,14 +2,18 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
 
+#include "base/io/channels.h"
 #include "base/io/edge_address.h"
+#include "base/time/output_times.h"
 #include "plant/edition.h"
+#include "plant/name_ids.h"
 #include "plant/rows.h"
 #include "plant/source_levels.h"
 #include "plant/time_zone.h"
@@ -122,7 +126,9 @@ struct Process {
   std::vector<DestinationId> destinations;  // output here
   bool removed = false;
   std::array<std::optional<Interface>, 2> interfaces;  // by plane, in place of `address`: see networks.h
-  Nanos slot_phase{0};  // when it sends, from the start of a slot: see timetable.h
+  Nanos slot_phase{0};           // when it sends, from the start of a slot: see timetable.h
+  std::uint16_t first_port = 0;  // if the file states it: see runtime/layout.h
+  std::uint8_t ring_layout = 1;  // of a node: see media/ring_layout.h
 };
 
 // Its source is in Plant::flow_sources, so that the flows of many sources can share one row.
@@ -132,6 +138,10 @@ struct Colorimetry {
   std::string transfer = "SDR";
   std::string range = "NARROW";
   bool segmented = false;  // an interlaced format's two fields are of one instant (PsF)
+
+  // Likewise, what a sender declares of its coding: JPEG XS's profile, level and sublevel, and H.264's
+  // sprop-parameter-sets. They are by those names.
+  std::map<std::string, std::string> coding = {};
 
   bool operator==(const Colorimetry&) const = default;
 };
@@ -172,16 +182,28 @@ struct Source {
 
 inline constexpr std::string_view kAnySender = "*";
 
+// Where a level that is only an input goes: over some channels of another, for as long as it is routed.
+struct Insert {
+  std::uint8_t level = 0;
+  ChannelRange channels;
+
+  bool operator==(const Insert&) const = default;
+};
+
 struct Level {
   std::string name;  // as Flow::level
   Format format;
   std::optional<EdgeAddress> output;         // also sent out as plain RTP
   std::optional<EdgeAddress> second_output;  // its blue leg (ST 2022-7)
+  SharedList<std::uint8_t> black_frame =
+      {};                                 // what a compressed picture shows when it is marked, if anything
+  std::optional<ChannelRange> pick = {};  // of a flow whose route names no channels
+  std::optional<Insert> into = {};
 
   bool operator==(const Level&) const = default;
 };
 
-// The flow on each level of a destination, or kNoFlow.
+// The flow on each level of a destination, with any channels that are named of it (channels.h), or kNoFlow.
 using Route = std::vector<FlowId>;
 
 struct Destination {
@@ -189,13 +211,20 @@ struct Destination {
   std::string label;
   ProcessId node = 0;
   Rate rate;
-  Nanos link_offset{0};
+  Nanos link_offset{0};  // once `offset_changes` are over
   PlaneSet planes;
   bool removed = false;
-  SharedList<Level> levels;        // video first, then audio, then data
-  Route first_route;               // used when the registry has nothing stored
-  bool pruned_of_several = false;  // see prune.h: it stands for one with several levels
+  SharedList<Level> levels;                      // video first, then audio, then data
+  Route first_route;                             // used when the registry has nothing stored
+  bool pruned_of_several = false;                // see prune.h: it stands for one with several levels
+  Nanos stated_offset{0};                        // in the plant file, where it may be kAutoOffset
+  SharedList<OffsetChange> offset_changes = {};  // made on air
+  Nanos tolerance{0};  // if stated, its essences may be this far apart, and not just one sample
 
+  static constexpr Nanos kAutoOffset{-1};
+
+  OutputTimes times() const { return {rate, link_offset, offset_changes}; }
+  bool has_auto_offset() const { return stated_offset == kAutoOffset; }
   bool has_several_levels() const { return levels.size() > 1 || pruned_of_several; }
   bool operator==(const Destination&) const = default;
 };
@@ -218,6 +247,13 @@ struct Dscp {
   std::uint32_t clock = 46;  // EF
 };
 
+// By name: see gateways.h.
+struct GatewayPlace {
+  std::string name, node, source, destination;
+};
+
+struct PanelSpec;
+
 struct Plant {
   std::string name;
   Rate house_rate;
@@ -229,23 +265,26 @@ struct Plant {
   Dscp dscp;
   std::vector<Network> allowed_networks{Network{}};  // where devices may have it call or stream; loopback
   Nanos tick = 1ms;                                  // the length of a slot: see timetable.h
+  std::shared_ptr<const PanelSpec> panels;           // null in a plant with neither panels nor tally
+  std::vector<GatewayPlace> gateways;
 
   std::vector<Process> processes;
   std::vector<ProcessId> replicas;
   std::vector<Link> links;
   std::vector<Source> sources;
-  Rows<Flow> flows;  // a router or node keeps less of these two: see prune.h
-  Rows<Destination> destinations;
+  ByFlow<Rows<Flow>> flows;
+  Rows<Destination> destinations;  // a router or node keeps less of these: see prune.h
   std::optional<std::vector<EdgeAddress>> pruned_outputs;  // see outputs_of
-  std::vector<SourceId> flow_sources;                      // by flow
+  ByFlow<std::vector<SourceId>> flow_sources;
   SourceLevels source_levels;
 
-  std::unordered_map<std::string, ProcessId> process_ids;
-  std::unordered_map<std::string, SourceId> source_ids;
-  std::unordered_map<std::string, DestinationId> destination_ids;
+  NameIds process_ids;
+  NameIds source_ids;
+  NameIds destination_ids;
 
   Edition edition;
 
+  bool has_flow(FlowId flow) const { return whole_flow(flow) < flows.size(); }
   const Source& source_of(FlowId flow) const { return sources[flow_sources[flow]]; }
 
   // One that IS-05 gives its streams, and not a source that takes a registered sender.

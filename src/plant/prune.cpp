@@ -1,50 +1,48 @@
 #include "plant/prune.h"
 
-#include <map>
-#include <utility>
+#include <algorithm>
 
 #include "plant/record.h"
 
 namespace fabric {
 namespace {
 
-// `outline` gives what is to stand for a row, or nothing to keep the row whole.
-template <class Row, class Outline>
-void share_rows(Rows<Row>& table, Outline outline) {
+Destination outline_of(const Destination& whole) {
+  if (whole.removed) return whole;
+  return {.node = whole.node,
+          .rate = whole.rate,
+          .link_offset = whole.link_offset,
+          .pruned_of_several = whole.has_several_levels(),
+          .offset_changes = whole.offset_changes};
+}
+
+bool is_outline_of(const Destination& outline, const Destination& whole) {
+  return outline.removed == whole.removed && outline.rate == whole.rate &&
+         outline.link_offset == whole.link_offset &&
+         outline.pruned_of_several == whole.has_several_levels() &&
+         outline.offset_changes == whole.offset_changes;
+}
+
+Rows<Destination> pruned_destinations(const Plant& plant, ProcessId self) {
   constexpr std::ptrdiff_t kMostCompared = 32;  // like rows come together, and this keeps the time linear
-  std::vector<Row> rows;
+  std::vector<Destination> rows;
   std::vector<std::uint32_t> places;
-  places.reserve(table.size());
-  std::map<ProcessId, std::vector<std::uint32_t>> shared_by_node;
-  for (const Row& whole : table) {
-    std::optional<Row> row = outline(whole);
+  places.reserve(plant.destinations.size());
+  std::vector<std::vector<std::uint32_t>> outlines_by_node(plant.processes.size());
+  for (const Destination& whole : plant.destinations) {
+    const bool is_own = whole.node == self && !whole.removed;
     std::uint32_t place = rows.size();
-    if (row) {
-      std::vector<std::uint32_t>& shared = shared_by_node[row->node];
-      const auto like = std::find_if(shared.end() - std::min(kMostCompared, std::ssize(shared)), shared.end(),
-                                     [&](std::uint32_t at) { return *row == rows[at]; });
-      place = like != shared.end() ? *like : shared.emplace_back(place);
+    if (!is_own) {
+      std::vector<std::uint32_t>& known = outlines_by_node[whole.node];
+      const auto like = std::find_if(known.end() - std::min(kMostCompared, std::ssize(known)), known.end(),
+                                     [&](std::uint32_t at) { return is_outline_of(rows[at], whole); });
+      place = like != known.end() ? *like : known.emplace_back(place);
     }
-    if (place == rows.size()) rows.push_back(row ? std::move(*row) : whole);
+    if (place == rows.size()) rows.push_back(is_own ? whole : outline_of(whole));
     places.push_back(place);
   }
   rows.shrink_to_fit();
-  table = Rows(std::move(rows), std::move(places));
-}
-
-void prune_destinations(Plant& plant, ProcessId self) {
-  const auto outline = [self](const Destination& whole) -> std::optional<Destination> {
-    if (whole.removed) return whole;
-    if (whole.node == self) return std::nullopt;
-    return Destination{.node = whole.node,
-                       .rate = whole.rate,
-                       .link_offset = whole.link_offset,
-                       .pruned_of_several = whole.has_several_levels()};
-  };
-  share_rows(plant.destinations, outline);
-  plant.destination_ids = decltype(plant.destination_ids)();  // with its buckets
-  for (const DestinationId id : plant.processes[self].destinations)
-    plant.destination_ids.emplace(plant.destinations[id].name, id);
+  return Rows(std::move(rows), std::move(places));
 }
 
 }  // namespace
@@ -65,12 +63,10 @@ void prune(Plant& plant, ProcessId self, std::uint64_t first_catalog) {
   plant.edition.first_catalog = first_catalog;
   plant.edition.first_fingerprint = fingerprint(plant);
   plant.pruned_outputs = outputs_of(plant);
-  prune_destinations(plant, self);
-  share_flows(plant);
-}
-
-void share_flows(Plant& plant) {
-  share_rows(plant.flows, [](const Flow& whole) { return std::optional(whole); });
+  plant.destinations = pruned_destinations(plant, self);
+  plant.destination_ids = {};
+  for (const DestinationId id : plant.processes[self].destinations)
+    plant.destination_ids.emplace(plant.destinations[id].name, id);
 }
 
 }  // namespace fabric

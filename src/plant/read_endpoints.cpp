@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <utility>
 
 #include "plant/describe.h"
 #include "plant/networks.h"
@@ -34,30 +35,57 @@ class EndpointReader {
   EndpointReader(const Attachments& attached, Plant& plant) : attached_(attached), plant_(plant) {}
 
   void add_destinations(const Fields& entry) {
-    allow_with_levels(entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route"});
-    const std::vector<std::string> names = entry.names("name");
+    allow_with_levels(
+        entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route", "tolerance"});
+    std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels =
-        read_levels(entry, {"output", "payload_type", "burst"}, "output", attached_, plant_);
+        read_levels(entry, {"output", "payload_type", "burst", "pick", "into"}, "output", attached_, plant_);
     std::vector<Level> taken;
     taken.reserve(levels.size());
     for (const LevelSpec& level : levels)
-      taken.push_back({level.name, level.format, level.edge, level.second_edge});
+      taken.push_back({level.name, level.format, level.edge, level.second_edge, level.black_frame});
+    const bool is_auto = entry.text("link_offset", "") == "auto";
+    const Nanos offset = is_auto
+                             ? Destination::kAutoOffset
+                             : entry.duration("link_offset", kShortestLinkOffset, kLongestLinkOffset, 40ms);
+    read_channel_maps(levels, taken);
     const Destination model{.label = entry.text("label", ""),
                             .rate = levels.front().format.rate,
-                            .link_offset = entry.duration("link_offset", 1ms, 2s, 40ms),
+                            .link_offset = offset,  // see start_auto_offsets
                             .planes = read_planes(entry),
                             .levels = SharedList(std::move(taken)),
-                            .first_route = Route(levels.size(), kNoFlow)};
+                            .first_route = Route(levels.size(), kNoFlow),
+                            .stated_offset = offset,
+                            .tolerance = entry.duration("tolerance", 21us, 10ms, 0ns)};
     for (std::size_t i = 0; i < names.size(); ++i) {
-      add_name(entry, names[i], plant_.destination_ids);
-      Destination& destination = plant_.destinations.edit().emplace_back(model);
-      destination.name = names[i];
-      if (destination.label.empty()) destination.label = names[i];
-      destination.node = nodes[host_index(i, names.size(), nodes.size())];
-      plant_.processes[destination.node].destinations.push_back(plant_.destinations.size() - 1);
-      for (const LevelSpec& level : levels) claim_ports(level, "output", destination.node);
+      const ProcessId node = nodes[host_index(i, names.size(), nodes.size())];
+      plant_.processes[node].destinations.push_back(plant_.destination_ids.size());
+      add_name(entry, std::move(names[i]), plant_.destination_ids);
+      for (const LevelSpec& level : levels) claim_ports(level, "output", node);
     }
+    runs_.push_back({model, names.size(), nodes});
+  }
+
+  // The rows are made once their number is known, since a large plant's are megabytes to move. Returns how
+  // many destinations each entry has.
+  std::vector<std::size_t> finish() {
+    plant_.flows = Rows(std::move(flows_), std::move(flow_places_));
+    plant_.source_levels = SourceLevels(plant_);
+    std::vector<Destination>& rows = plant_.destinations.edit();
+    rows.reserve(plant_.destination_ids.size() + 1);  // a later edition adds a blank one
+    const NameIds::Entry* named = plant_.destination_ids.begin();
+    std::vector<std::size_t> counts;
+    for (const auto& [model, count, nodes] : runs_) {
+      counts.push_back(count);
+      for (std::size_t i = 0; i < count; ++i, ++named) {
+        Destination& destination = rows.emplace_back(model);
+        destination.name = named->first;
+        if (destination.label.empty()) destination.label = named->first;
+        destination.node = nodes[host_index(i, count, nodes.size())];
+      }
+    }
+    return counts;
   }
 
   void add_sources(const Fields& entry) {
@@ -81,27 +109,39 @@ class EndpointReader {
     if (entry.has("sender")) check_sender(entry, nodes);
     std::vector<ProcessId> standby;
     if (entry.has("standby")) standby = read_process_ids(entry, "standby", plant_, Role::router);
-    std::vector<Flow> models;
+    const std::string sender = entry.text("sender", "");
+    std::vector<FlowModel> models;
     models.reserve(levels.size());
-    for (const LevelSpec& level : levels) models.push_back(read_flow(entry, level));
+    for (const LevelSpec& level : levels) models.push_back({read_flow(entry, level), read_own_node(level)});
     for (std::size_t i = 0; i < names.size(); ++i) {
       add_name(entry, names[i], plant_.source_ids);
       const std::size_t host = host_index(i, names.size(), nodes.size());
-      plant_.sources.push_back({names[i],
-                                label.empty() ? names[i] : label,
-                                nodes[host],
-                                signal,
-                                {},
-                                entry.text("sender", ""),
-                                standby});
+      plant_.sources.push_back(
+          {names[i], label.empty() ? names[i] : label, nodes[host], signal, {}, sender, standby});
+      plant_.sources.back().flows.reserve(levels.size());
       for (std::size_t l = 0; l < levels.size(); ++l) {
-        const bool moved = models[l].format.essence == Essence::audio && in_share(i, split);
-        add_flow(levels[l], models[l], nodes[(host + (moved ? 1 : 0)) % nodes.size()]);
+        const bool moved = levels[l].format.essence == Essence::audio && in_share(i, split);
+        add_flow(levels[l], models[l],
+                 models[l].own_node.value_or(nodes[(host + (moved ? 1 : 0)) % nodes.size()]));
       }
     }
   }
 
  private:
+  // The destinations of one entry.
+  struct DestinationRun {
+    Destination model;
+    std::size_t count = 0;
+    std::vector<ProcessId> nodes;
+  };
+
+  // One level of an entry's sources.
+  struct FlowModel {
+    Flow flow;
+    std::optional<ProcessId> own_node;
+    std::optional<std::uint32_t> place = {};  // of the row that equals `flow`
+  };
+
   // Two nodes would both take the same sender, and send it opposite orders.
   void check_sender(const Fields& entry, const std::vector<ProcessId>& nodes) const {
     const std::string sender = entry.text("sender");
@@ -148,26 +188,41 @@ class EndpointReader {
       flow.locked_within = entry.duration("locked_within", 1ns, 1ms, 0s);
       flow.lag += flow.input_buffer;  // its timestamps stay, so the wait comes out of the link offset
     }
+    if (flow.format.compressed() && !flow.input && !flow.spare && entry.text("signal", "test") != "test")
+      entry.fail("signal", "a node has no encoder, so a compressed picture can only be the test signal");
     read_data_size(level.fields, flow);
     if (level.fields.has("via")) flow.via = read_process_ids(level.fields, "via", plant_, Role::router);
     return flow;
   }
 
-  void add_flow(const LevelSpec& level, Flow flow, ProcessId node) {
-    const auto id = static_cast<FlowId>(plant_.flows.size());
+  std::optional<ProcessId> read_own_node(const LevelSpec& level) const {
+    if (!level.fields.has("node")) return std::nullopt;
+    const std::vector<ProcessId> named = read_process_ids(level.fields, "node", plant_, Role::node);
+    if (named.size() != 1) level.fields.fail("node", "a level has one node");
+    return named.front();
+  }
+
+  void add_flow(const LevelSpec& level, FlowModel& model, ProcessId node) {
+    const auto id = static_cast<FlowId>(flow_places_.size());
     if (id == kMaxFlows)
       level.fields.fail(level.name, fmt::format("a plant has {} flows at most", kMaxFlows));
     plant_.flow_sources.push_back(plant_.sources.size() - 1);
-    flow.node = node;
-    if (level.fields.has("node")) {
-      const std::vector<ProcessId> named = read_process_ids(level.fields, "node", plant_, Role::node);
-      if (named.size() != 1) level.fields.fail("node", "a level has one node");
-      flow.node = named.front();
-    }
-    claim_ports(level, "input", flow.node);
+    claim_ports(level, "input", node);
     plant_.sources.back().flows.push_back(id);
-    plant_.processes[flow.node].flows.push_back(id);
-    plant_.flows.edit().push_back(std::move(flow));
+    plant_.processes[node].flows.push_back(id);
+    if (std::exchange(model.flow.node, node) != node || !model.place) model.place = place_of(model.flow);
+    flow_places_.push_back(*model.place);
+  }
+
+  // Flows that are alike share a row, so a large plant's are few enough to stay in the cache.
+  std::uint32_t place_of(const Flow& flow) {
+    constexpr std::ptrdiff_t kMostCompared = 32;  // like rows come together, and this keeps the time linear
+    std::vector<std::uint32_t>& places = places_by_node_[flow.node];
+    const auto like = std::find_if(places.end() - std::min(kMostCompared, std::ssize(places)), places.end(),
+                                   [&](std::uint32_t at) { return flow == flows_[at]; });
+    if (like != places.end()) return *like;
+    flows_.push_back(flow);
+    return places.emplace_back(flows_.size() - 1);
   }
 
   // An output may feed an input, but two of a kind may not share a port.
@@ -189,15 +244,19 @@ class EndpointReader {
   const Attachments& attached_;
   Plant& plant_;
   std::set<std::string> ports_;
+  std::vector<DestinationRun> runs_;
+  std::vector<Flow> flows_;
+  std::vector<std::uint32_t> flow_places_;
+  std::map<ProcessId, std::vector<std::uint32_t>> places_by_node_;
 };
 
 }  // namespace
 
-void read_endpoints(const Fields& root, const Attachments& attached, Plant& plant) {
+std::vector<std::size_t> read_endpoints(const Fields& root, const Attachments& attached, Plant& plant) {
   EndpointReader reader(attached, plant);
   for (const Fields& entry : root.entries("destination", "destination")) reader.add_destinations(entry);
   for (const Fields& entry : root.entries("source", "source")) reader.add_sources(entry);
-  plant.source_levels = SourceLevels(plant);
+  return reader.finish();
 }
 
 }  // namespace fabric::plant_file

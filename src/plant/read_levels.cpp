@@ -1,6 +1,7 @@
 // The levels of a source or destination: their formats and edge addresses.
 #include <fmt/format.h>
 
+#include "plant/coded.h"
 #include "plant/describe.h"
 #include "plant/load.h"
 #include "plant/networks.h"
@@ -12,10 +13,15 @@
 namespace fabric::plant_file {
 namespace {
 
+constexpr std::int64_t kMostCodedBitRate = 8'000'000'000;  // 4320p60 at 4 bits a pixel
+constexpr std::size_t kMostCodedFrameBytes = 32 << 20;  // its packets fit in half of RTP's sequence numbers
+
 Keys format_keys(Essence essence, bool from_sdp) {
-  if (from_sdp) return {essence == Essence::video ? "packets_per_frame" : "packet_time"};
+  if (from_sdp && essence == Essence::video) return {"packets_per_frame", "max_bit_rate", "width", "height"};
+  if (from_sdp) return {"packet_time"};
   if (essence == Essence::video)
-    return {"format", "width", "height", "depth", "interlaced", "packets_per_frame"};
+    return {"format", "width",        "height",      "depth",   "interlaced", "packets_per_frame",
+            "codec",  "max_bit_rate", "black_frame", "profile", "level",      "sublevel"};
   if (essence == Essence::audio) return {"format", "channels", "encoding", "packet_time"};
   return {};
 }
@@ -27,11 +33,82 @@ void read_picture(const Fields& level, Format& format) {
   format.interlaced = level.flag("interlaced", false);
   if (format.width % 2 != 0) level.fail("width", "4:2:2 needs an even width");
   if (format.interlaced && format.height % 2 != 0) level.fail("height", "two fields need an even height");
+  Keys codecs;
+  for (const CodecNames& names : kCodecNames) codecs.push_back(names.key);
+  format.codec = static_cast<Codec>(level.choice("codec", codecs));
+  if (format.codec == Codec::h264) format.depth = 8;  // any may follow any other
+}
+
+// An SDP of H.264 need not give the picture's size, and any may leave out the bit rate.
+void read_coding(LevelSpec& level) {
+  const Fields& fields = level.fields;
+  Format& format = level.format;
+  if (format.width == 0) {
+    format.width = fields.integer("width", 2, kMaxPictureSide);
+    format.height = fields.integer("height", 2, kMaxPictureSide);
+  }
+  for (const auto& [key, side] : {std::pair("width", format.width), {"height", format.height}}) {
+    if (fields.integer(key, 1, kMaxPictureSide, side) != side)
+      fields.fail(key, fmt::format("its SDP says {}", side));
+  }
+  for (const char* key : {"profile", "level", "sublevel"}) {
+    if (!fields.has(key)) continue;
+    if (format.codec != Codec::jpeg_xs) fields.fail(key, "it is for JPEG XS only");
+    if (!is_sdp_token(level.colour.coding[key] = fields.text(key)))
+      fields.fail(key, "write it as an SDP does, such as High444.12, 2k-1 or Sublev3bpp");
+  }
+  if (!format.compressed()) {
+    for (const char* key : {"max_bit_rate", "black_frame"}) {
+      if (fields.has(key)) fields.fail(key, "it is for compressed pictures only: state a codec");
+    }
+    return;
+  }
+  if (fields.has("packets_per_frame")) fields.fail("packets_per_frame", "it is for raw pictures only");
+  if (format.codec == Codec::h264 && (format.width | format.height) % 2 != 0)
+    fields.fail("height", "H.264 needs an even width and height");
+  if (fields.has("max_bit_rate") || format.max_bit_rate == 0)
+    format.max_bit_rate = fields.parsed("max_bit_rate", parse_bit_rate);
+  // Even a plain grey picture takes a byte for each macroblock.
+  const auto rate_of = [&](std::size_t bytes) {
+    return scale_ceil(8 * bytes, format.rate.num, format.rate.den);
+  };
+  const std::int64_t least = rate_of(format.macroblocks());
+  const std::int64_t most = std::min(kMostCodedBitRate, rate_of(kMostCodedFrameBytes));
+  if (format.max_bit_rate < least || format.max_bit_rate > most) {
+    fields.fail("max_bit_rate", fmt::format("this picture takes from {} kbit/s to {} Mbit/s",
+                                            scale_ceil(least, 1, 1000), most / 1'000'000));
+  }
+}
+
+std::string why_refused(const wire::FrameVerdict& verdict, const Format& format) {
+  if (verdict.fault == wire::FrameFault::oversized) return "it is larger than max_bit_rate allows";
+  if (verdict.fault != wire::FrameFault::other_picture)
+    return fmt::format("it is not one whole {} frame that a receiver can start on",
+                       names_of(format.codec).title);
+  return fmt::format("its picture, of {}x{}, is not {}", verdict.width, verdict.height, describe(format));
+}
+
+// It is checked as a stream's frames are, since a receiver must cut to it as to those.
+void read_black_frame(const Attachments& attached, LevelSpec& level) {
+  const std::string file = level.fields.text("black_frame");
+  try {
+    wire::CodedFrame frame = attached.read_binary(file);
+    const wire::FrameVerdict verdict = wire::admit_frame(level.format, {}, frame);
+    if (verdict.fault != wire::FrameFault::none)
+      throw std::invalid_argument(why_refused(verdict, level.format));
+    level.black_frame = SharedList(std::move(frame));
+  } catch (const std::invalid_argument& error) {
+    level.fields.fail("black_frame", fmt::format("{}: {}", attached.path(file), error.what()));
+  } catch (const PlantError& error) {
+    level.fields.fail("black_frame", error.what());
+  }
 }
 
 void read_packet_sizes(const Fields& level, std::size_t room, Format& format) {
   if (format.essence == Essence::video) {
     const auto fewest = static_cast<std::uint32_t>(packets_per_frame(format, room));
+    format.packets_per_frame = fewest;
+    if (format.compressed()) return;
     format.packets_per_frame =
         level.integer("packets_per_frame", 1, format.width / 2 * format.height, fewest);
     if (format.interlaced && format.packets_per_frame % 2 != 0) {
@@ -187,6 +264,8 @@ std::vector<LevelSpec> read_levels(const Fields& entry, const Keys& extra, std::
     } else {
       read_format(level);
     }
+    if (essence == Essence::video) read_coding(level);
+    if (edge_key == "output" && fields.has("black_frame")) read_black_frame(attached, level);
     read_edge(edge_key, level);
     read_packet_sizes(fields, room, level.format);
     check_packet_size(level, room);

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/sections.h"
 #include "plant/seeded.h"
@@ -12,8 +13,7 @@ namespace {
 
 using Ids = std::vector<std::uint32_t>;
 
-Ids read_ids(const Fields& fields, std::string_view key, std::string_view kind,
-             const std::unordered_map<std::string, std::uint32_t>& known) {
+Ids read_ids(const Fields& fields, std::string_view key, std::string_view kind, const NameIds& known) {
   Ids ids;
   for (const std::string& name : fields.names(key)) ids.push_back(fields.id_of(key, kind, name, known));
   return ids;
@@ -21,16 +21,17 @@ Ids read_ids(const Fields& fields, std::string_view key, std::string_view kind,
 
 // Routes each level that the source has, or only the level named.
 void route(const Fields& fields, std::string_view key, SourceId source, Destination& destination,
-           const Plant& plant, std::string_view only = {}) {
+           const Plant& plant, std::string_view only = {}, std::optional<ChannelRange> channels = {}) {
   bool routed = false;
   for (std::size_t i = 0; i < destination.levels.size(); ++i) {
     const Level& level = destination.levels[i];
-    const FlowId flow = flow_on_level(plant, source, level.name);
+    const FlowId flow = only.empty() ? flow_on_level(plant, source, level.name)
+                                     : with_channels(flow_for_level(plant, source, level.name), channels);
     if (flow == kNoFlow || (!only.empty() && level.name != only)) continue;
-    if (!can_feed(plant.flows[flow].format, level.format)) {
-      fields.fail(key,
-                  fmt::format("\"{}\" sends {}, but \"{}\" takes {}", plant.sources[source].name,
-                              describe(plant.flows[flow].format), destination.name, describe(level.format)));
+    if (!can_play(plant, flow, level)) {
+      fields.fail(key, fmt::format("\"{}\" sends {}, but \"{}\" takes {}{}", plant.sources[source].name,
+                                   describe(plant.flows[flow].format), destination.name,
+                                   describe(level.format), describe_misfit(plant, flow, level)));
     }
     destination.first_route[i] = flow;
     routed = true;
@@ -41,14 +42,19 @@ void route(const Fields& fields, std::string_view key, SourceId source, Destinat
   }
 }
 
-void read_named_routes(const Fields& entry, Plant& plant) {
-  const Ids destinations = read_ids(entry, "name", "destination", plant.destination_ids);
+void read_named_routes(const Fields& entry, std::span<Destination> destinations, const Plant& plant) {
   const auto deal = [&](const Fields& fields, std::string_view key, std::string_view only) {
     if (!fields.is_on(key)) return;
-    const Ids sources = read_ids(fields, key, "source", plant.source_ids);
+    std::vector<std::pair<SourceId, std::optional<ChannelRange>>> sources;
+    for (const std::string& given : fields.names(key)) {
+      std::string_view name = given;
+      const auto channels =
+          only.empty() || plant.source_ids.contains(given) ? std::nullopt : strip_channels(name);
+      sources.emplace_back(fields.id_of(key, "source", std::string(name), plant.source_ids), channels);
+    }
     for (std::size_t i = 0; i < destinations.size(); ++i) {
-      route(fields, key, sources[i % sources.size()], plant.destinations.edit()[destinations[i]], plant,
-            only);
+      const auto& [source, channels] = sources[i % sources.size()];
+      route(fields, key, source, destinations[i], plant, only, channels);
     }
   };
   if (!entry.is_table("route")) return deal(entry, "route", {});
@@ -110,10 +116,13 @@ void draw_routes(const std::vector<Fields>& entries, std::uint64_t seed, Plant& 
 
 }  // namespace
 
-void read_first_routes(const Fields& root, std::uint64_t seed, Plant& plant) {
+void read_first_routes(const Fields& root, std::span<const std::size_t> counts, std::uint64_t seed,
+                       Plant& plant) {
   draw_routes(root.entries("audience", "audience"), seed, plant);
-  for (const Fields& entry : root.entries("destination", "destination")) {
-    if (entry.has("route")) read_named_routes(entry, plant);
+  std::span<Destination> left = plant.destinations.edit();
+  for (auto count = counts.begin(); const Fields& entry : root.entries("destination", "destination")) {
+    if (entry.has("route")) read_named_routes(entry, left.first(*count), plant);
+    left = left.subspan(*count++);
   }
 }
 

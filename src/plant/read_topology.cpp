@@ -65,7 +65,8 @@ std::optional<Interface> read_interface(const Fields& entry, std::string_view pl
 }
 
 void add_processes(const Fields& entry, Role role, const Draws& draws, Plant& plant) {
-  entry.allow_only({"each", "name", "site", "host", "address", "red", "blue", "clock"});
+  entry.allow_only(
+      {"each", "name", "site", "host", "address", "port", "red", "blue", "clock", "ring_layout"});
   for (const std::string& name : entry.names("name")) {
     const auto id = static_cast<ProcessId>(plant.processes.size());
     if (id == kMaxProcesses)
@@ -78,6 +79,9 @@ void add_processes(const Fields& entry, Role role, const Draws& draws, Plant& pl
     Process process{
         .name = name, .role = role, .site = entry.text("site", ""), .host = entry.text("host", "")};
     if (entry.has("address")) process.address = read_own_address(entry);
+    if (entry.has("port")) process.first_port = entry.integer("port", 1, 65'533);
+    if (entry.has("ring_layout") && role != Role::node) entry.fail("ring_layout", "only a node has a ring");
+    process.ring_layout = entry.integer("ring_layout", 1, 2, 1);
     process.interfaces = {read_interface(entry, "red"), read_interface(entry, "blue")};
     if (const auto& [red, blue] = process.interfaces;
         red && blue && red->address == blue->address && red != blue)
@@ -197,14 +201,14 @@ void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
 
 }  // namespace
 
-void add_name(const Fields& entry, const std::string& name,
-              std::unordered_map<std::string, std::uint32_t>& ids) {
+void add_name(const Fields& entry, std::string name, NameIds& ids) {
   const bool control = std::ranges::any_of(name, [](unsigned char c) { return c < ' ' || c == 0x7F; });
   if (name.empty() || name.size() > kMaxNameBytes || control) {
     entry.fail("name", fmt::format("a name has 1 to {} bytes and no control characters", kMaxNameBytes));
   }
   if (ids.size() == kMaxFlows) entry.fail("name", fmt::format("a plant has {} of these at most", kMaxFlows));
-  if (!ids.emplace(name, ids.size()).second) entry.fail("name", fmt::format("\"{}\" is used twice", name));
+  const auto [named, is_new] = ids.emplace(std::move(name), ids.size());
+  if (!is_new) entry.fail("name", fmt::format("\"{}\" is used twice", named->first));
 }
 
 std::vector<ProcessId> read_process_ids(const Fields& entry, std::string_view key, const Plant& plant,

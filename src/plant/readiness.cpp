@@ -20,6 +20,7 @@ Nanos next_audio_packet(const Format& format, Rate rate, Nanos time) {
   // In parts of a sample, in which frames and packets are both whole.
   const std::int64_t per_second = kSampleRate * rate.num;
   const std::int64_t packet = format.samples_per_packet * rate.num;
+  if (time == 0ns && kSampleRate * rate.den % packet == 0) return 0ns;  // as in nearly every check
   const std::int64_t step = std::gcd(packet, kSampleRate * rate.den);
   const std::int64_t from = scale_ceil(time.count(), per_second, kNanosPerSecond);
   return Nanos{scale_ceil(scale_ceil(from, 1, step) * step + packet - step, kNanosPerSecond, per_second)};
@@ -41,14 +42,11 @@ Need confirmation(const Plant& plant, Rate rate, std::span<const Carried> route,
   const auto is_its_audio = [&](const Carried& each) {
     return each.spec->node == clock && each.spec->format.essence == Essence::audio;
   };
-  const Nanos known = std::ranges::any_of(route, is_its_audio)
-                          ? confirmation_time(plant, clock, FramePoint::end)
-                          : confirmation_time(plant, clock, FramePoint::middle) - frame_period(rate) / 2;
+  const bool to_end = std::ranges::any_of(route, is_its_audio);
   Need first{.link_offset = Nanos::max()};
   for (const Carried& each : route) {
     if (each.spec->node != clock) continue;
-    const Need need =
-        each.need(next_packet(each.spec->format, rate, known - each.spec->lag), Need::Wait::confirmation);
+    const Need need = each.need(confirmation_sent(plant, *each.spec, rate, to_end), Need::Wait::confirmation);
     if (need.link_offset < first.link_offset) first = need;
   }
   return first;
@@ -91,6 +89,13 @@ Nanos next_packet(const Format& format, Rate rate, Nanos time) {
   return frame * scale_ceil(time.count(), 1, frame.count()) + kDataLeavesWithin;
 }
 
+Nanos confirmation_sent(const Plant& plant, const Flow& flow, Rate rate, bool to_end) {
+  const Nanos known = to_end
+                          ? confirmation_time(plant, flow.node, FramePoint::end)
+                          : confirmation_time(plant, flow.node, FramePoint::middle) - frame_period(rate) / 2;
+  return next_packet(flow.format, rate, known - flow.lag);
+}
+
 Nanos sent_after_end(const Format& format, Rate rate) {
   if (format.essence == Essence::video) return 0ns;
   if (format.essence == Essence::data) return kDataLeavesWithin - frame_period(rate);
@@ -129,9 +134,18 @@ Readiness readiness(const Plant& plant, const Paths& paths, const Destination& d
                     std::span<const FlowId> route) {
   std::vector<Transits> flows;
   for (const FlowId flow : route) {
-    if (flow < plant.flows.size()) flows.push_back(transits(plant, paths, destination, flow));
+    if (plant.has_flow(flow)) flows.push_back(transits(plant, paths, destination, flow));
   }
   return readiness(plant, destination, flows);
+}
+
+PlantTime long_enough_at(const Plant& plant, const Paths& paths, const Destination& destination,
+                         std::span<const FlowId> route, PlantTime now) {
+  const Nanos shortest = destination.times().shortest_from(now);
+  if (shortest == destination.link_offset) return {};
+  Destination meanwhile = destination;
+  meanwhile.link_offset = shortest;
+  return readiness(plant, paths, meanwhile, route).unmet ? destination.times().settled_at() : PlantTime{};
 }
 
 std::string describe_late(const Plant& plant, const Need& need, const Destination& destination) {

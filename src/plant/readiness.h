@@ -47,12 +47,20 @@ Transits transits(const Plant& plant, const Paths& paths, const Destination& des
 Readiness readiness(const Plant& plant, const Paths& paths, const Destination& destination,
                     std::span<const FlowId> route);
 
+// When a link offset that is growing will have settled, if the route is too late for it until then. Otherwise
+// the epoch.
+PlantTime long_enough_at(const Plant& plant, const Paths& paths, const Destination& destination,
+                         std::span<const FlowId> route, PlantTime now);
+
 // How long after the end of a frame at `rate`, and the flow's lag, its last packet may leave. Audio waits for
 // the packet that straddles the end. Data leaves as the frame begins, so its figure is negative.
 Nanos sent_after_end(const Format& format, Rate rate);
 
 // The latest that a flow next sends, at or after `time` from a frame's end, with its lag left out.
 Nanos next_packet(const Format& format, Rate rate, Nanos time);
+
+// When it sends confirmation of its clock, likewise: for the frame's end, or else for its middle.
+Nanos confirmation_sent(const Plant& plant, const Flow& flow, Rate rate, bool to_end);
 
 // For example: the audio of "cam1" takes up to 9 ms on the red plane and 3 ms to confirm two clocks, but the
 // link offset of "mon1" is 10 ms

@@ -5,6 +5,7 @@
 #include <boost/crc.hpp>
 
 #include "plant/edition.pb.h"
+#include "plant/link_offsets.h"
 #include "plant/renumber.h"
 
 namespace fabric {
@@ -43,6 +44,18 @@ Numbering::Ids read_ids(const Record::Ids& runs, std::size_t most) {
     }
   }
   return ids;
+}
+
+std::vector<std::uint32_t> read_port_offsets(const Record& record) {
+  require(std::ranges::all_of(record.port_offsets(), [](std::uint32_t offset) { return offset < 65'536; }));
+  return {record.port_offsets().begin(), record.port_offsets().end()};
+}
+
+// It follows a record's own bytes, which must stay as they were written, since the log knows it by those.
+std::string ports_trailer(const std::vector<std::uint32_t>& offsets) {
+  Record ports;
+  ports.mutable_port_offsets()->Assign(offsets.begin(), offsets.end());
+  return ports.SerializeAsString();
 }
 
 Record with_text(const PlantText& text) {
@@ -89,12 +102,20 @@ void write_remains(const Plant& running, const Numbering& numbering, Record& rec
   }
 }
 
-Plant later_edition(const Record& record, const PlantText& text, std::uint64_t seed) {
-  const Numbering ids{read_ids(record.processes(), kMaxProcesses),
-                      read_ids(record.links(), kMaxProcesses * kMaxPorts / 2),
-                      read_ids(record.sources(), kMaxFlows), read_ids(record.flows(), kMaxFlows),
-                      read_ids(record.destinations(), kMaxFlows)};
-  Plant file = parse_plant(text, seed, {record.name(), ids.processes.of, ids.links.of});
+Numbering read_numbering(const Record& record) {
+  return {read_ids(record.processes(), kMaxProcesses),
+          read_ids(record.links(), kMaxProcesses * kMaxPorts / 2), read_ids(record.sources(), kMaxFlows),
+          read_ids(record.flows(), kMaxFlows), read_ids(record.destinations(), kMaxFlows)};
+}
+
+std::shared_ptr<Plant> owning_itself(Plant plant, std::string record) {
+  auto owned = std::make_shared<Plant>(std::move(plant));
+  owned->edition.record = std::move(record);
+  owned->edition.owner = owned;
+  return owned;
+}
+
+Plant later_edition(const Record& record, const Numbering& ids, Plant file) {
   require(file.processes.size() == ids.processes.of.size() && file.links.size() == ids.links.of.size() &&
           file.sources.size() == ids.sources.of.size() && file.flows.size() == ids.flows.of.size() &&
           file.destinations.size() == ids.destinations.of.size() &&
@@ -107,6 +128,7 @@ Plant later_edition(const Record& record, const PlantText& text, std::uint64_t s
   require(removed.size() + file.links.size() == ids.links.rows);
 
   Plant plant = renumber(std::move(file), ids, removed);
+  require(read_offsets(record, plant));
   Edition& edition = plant.edition;
   edition.digests.assign(record.digests().begin(), record.digests().end());
   edition.first = {record.first_processes(), record.first_links(), record.first_flows(),
@@ -123,8 +145,8 @@ Plant later_edition(const Record& record, const PlantText& text, std::uint64_t s
 
 }  // namespace
 
-std::string write_record(const Plant& running, std::uint64_t first_catalog, const Plant& file,
-                         const Numbering& numbering, PlantTime made) {
+std::shared_ptr<Plant> make_edition(const Plant& running, std::uint64_t first_catalog, Plant file,
+                                    const Numbering& numbering, PlantTime made, const AskedOffsets& asked) {
   const Edition& edition = running.edition;
   Record record = with_text(file.edition.text);
   record.mutable_digests()->Assign(edition.digests.begin(), edition.digests.end());
@@ -145,15 +167,25 @@ std::string write_record(const Plant& running, std::uint64_t first_catalog, cons
   record.set_first_flows(first.flows);
   record.set_first_destinations(first.destinations);
   write_remains(running, numbering, record);
-  return record.SerializeAsString();
+  write_offsets(running, file, numbering, asked, record);
+  file.edition.port_offsets = edition.port_offsets;
+  return owning_itself(later_edition(record, numbering, std::move(file)), record.SerializeAsString());
+}
+
+std::shared_ptr<Plant> redated(const Plant& plant, PlantTime made) {
+  auto copy = owning_itself(plant, with_date(plant.edition.record, made));
+  copy->edition.made = made;
+  copy->edition.catalog.reset();
+  return copy;
 }
 
 std::string record_of(const Plant& plant) {
-  if (plant.edition.number() > 0) return plant.edition.record;
-  Record record = with_text(plant.edition.text);
-  record.add_digests(plant.edition.digests.at(0));
+  const Edition& edition = plant.edition;
+  if (edition.number() > 0) return edition.record + ports_trailer(edition.port_offsets);
+  Record record = with_text(edition.text);
+  record.add_digests(edition.digests.at(0));
   record.set_name(plant.name);
-  return record.SerializeAsString();
+  return record.SerializeAsString() + ports_trailer(edition.port_offsets);
 }
 
 std::shared_ptr<Plant> read_record(std::string_view bytes, std::uint64_t seed) {
@@ -162,17 +194,31 @@ std::shared_ptr<Plant> read_record(std::string_view bytes, std::uint64_t seed) {
   PlantText text{record.file_name(), record.toml()};
   for (const Record::File& file : record.files()) text.files[file.name()] = file.content();
 
-  const bool later = record.digests_size() > 1;
-  auto plant = std::make_shared<Plant>(later ? later_edition(record, text, seed)
-                                             : parse_plant(text, seed, {record.name()}));
-  if (later) plant->edition.record = bytes;
-  plant->edition.owner = plant;
-  return plant;
+  const auto with_ports = [offsets = read_port_offsets(record)](Plant file) {
+    file.edition.port_offsets = offsets;
+    return file;
+  };
+  const std::string trailer = ports_trailer(read_port_offsets(record));
+  if (bytes.ends_with(trailer)) bytes.remove_suffix(trailer.size());
+
+  if (record.digests_size() == 1)
+    return owning_itself(with_ports(parse_plant(text, seed, {record.name()})), "");
+  const Numbering ids = read_numbering(record);
+  const auto read_topology = [&](const TopologyReader& read) {
+    return read({ids.processes.of, ids.links.of});
+  };
+  return owning_itself(
+      later_edition(record, ids, with_ports(parse_plant(text, seed, {record.name(), read_topology}))),
+      std::string(bytes));
 }
 
 std::vector<std::uint64_t> digests_in(std::string_view bytes) {
   const Record record = parsed_or_empty(bytes);
   return {record.digests().begin(), record.digests().end()};
+}
+
+std::vector<std::uint32_t> port_offsets_in(std::string_view bytes) {
+  return read_port_offsets(parsed_or_empty(bytes));
 }
 
 std::string name_in(std::string_view bytes) {
@@ -183,6 +229,12 @@ std::string name_in(std::string_view bytes) {
 std::string with_name(std::string_view bytes, const std::string& name) {
   Record record = parsed_or_empty(bytes);
   record.set_name(name);
+  return record.SerializeAsString();
+}
+
+std::string with_date(std::string_view bytes, PlantTime made) {
+  Record record = parsed_or_empty(bytes);
+  record.set_made(epoch_ns(made));
   return record.SerializeAsString();
 }
 
@@ -212,13 +264,20 @@ Edition::Sizes first_sizes(const Plant& plant) {
 std::uint32_t fingerprint(const Plant& plant) {
   if (plant.edition.first_fingerprint) return *plant.edition.first_fingerprint;
   boost::crc_32_type crc;
-  const auto add = [&](const std::string& name) { crc.process_bytes(name.c_str(), name.size() + 1); };
+  const auto add = [&](std::string_view word, char ending = 0) {
+    crc.process_bytes(word.data(), word.size());
+    crc.process_byte(ending);
+  };
   for (const Process& process : plant.processes) add(process.name);
   for (const Link& link : plant.links) add(fmt::format("{} {}", link.a, link.b));
+  const auto add_level = [&](const std::string& owner, const std::string& level) {
+    add(owner, ' ');
+    add(level);
+  };
   for (FlowId id = 0; id < plant.flows.size(); ++id)
-    add(plant.source_of(id).name + ' ' + plant.flows[id].level);
+    add_level(plant.source_of(id).name, plant.flows[id].level);
   for (const Destination& destination : plant.destinations) {
-    for (const Level& level : destination.levels) add(destination.name + ' ' + level.name);
+    for (const Level& level : destination.levels) add_level(destination.name, level.name);
   }
   return crc.checksum();
 }

@@ -17,11 +17,18 @@ struct Numbering {
   Ids processes, links, sources, flows, destinations;
 };
 
-// The record of the edition after `running`. `file` is the new file as parse_plant gives it.
-std::string write_record(const Plant& running, std::uint64_t first_catalog, const Plant& file,
-                         const Numbering& numbering, PlantTime made);
+using AskedOffsets = std::map<DestinationId, Nanos>;  // link offsets, in place of the file's
 
-// The record of any edition, the first too.
+// The edition after `running`, just as read_record would give it. `file` is as parse_plant gives it for these
+// ids.
+std::shared_ptr<Plant> make_edition(const Plant& running, std::uint64_t first_catalog, Plant file,
+                                    const Numbering& numbering, PlantTime made, const AskedOffsets& asked);
+
+// A later edition, or its record, as if made at another time. Link offsets move on the frames that they had.
+std::shared_ptr<Plant> redated(const Plant& plant, PlantTime made);
+std::string with_date(std::string_view bytes, PlantTime made);
+
+// The record of any edition, the first too, as a host keeps it. Unlike Edition::record, it has the ports.
 std::string record_of(const Plant& plant);
 
 // Throws PlantError.
@@ -29,6 +36,8 @@ std::shared_ptr<Plant> read_record(std::string_view record, std::uint64_t seed);
 
 // As Edition::digests. Empty if it is not a record.
 std::vector<std::uint64_t> digests_in(std::string_view record);
+
+std::vector<std::uint32_t> port_offsets_in(std::string_view record);
 
 std::string name_in(std::string_view bytes);  // the plant's, if its file gives none
 std::string with_name(std::string_view bytes, const std::string& name);

@@ -11,6 +11,7 @@ constexpr const char* kRemoved = "(removed)";
 
 template <class Row>
 void spread(std::vector<Row>& table, const Numbering::Ids& ids, const Row& blank) {
+  if (are_positions(ids)) return;
   std::vector<Row> rows(ids.rows, blank);
   for (std::size_t at = 0; at < table.size(); ++at) rows[ids.of[at]] = std::move(table[at]);
   table = std::move(rows);
@@ -20,12 +21,8 @@ void translate(std::uint32_t& id, const Numbering::Ids& ids) { id = ids.of[id]; 
 
 void translate(std::vector<std::uint32_t>& list, const Numbering::Ids& ids) {
   for (std::uint32_t& id : list) {
-    if (id != kNoFlow) translate(id, ids);
+    if (id != kNoFlow) id = with_channels(ids.of[whole_flow(id)], channels_of(id));
   }
-}
-
-void translate(std::unordered_map<std::string, std::uint32_t>& by_name, const Numbering::Ids& ids) {
-  for (auto& [name, id] : by_name) translate(id, ids);
 }
 
 void translate_references(Plant& plant, const Numbering& ids) {
@@ -45,20 +42,21 @@ void translate_references(Plant& plant, const Numbering& ids) {
     translate(source.flows, ids.flows);
     translate(source.standby, ids.processes);
   }
-  for (Flow& flow : plant.flows.edit()) {
+  for (Flow& flow : plant.flows.edit_stored()) {
     translate(flow.node, ids.processes);
     translate(flow.via, ids.processes);
   }
-  for (Destination& destination : plant.destinations.edit()) {
+  const bool stay = are_positions(ids.processes) && are_positions(ids.flows);
+  for (Destination& destination : stay ? std::span<Destination>() : plant.destinations.edit_stored()) {
     translate(destination.node, ids.processes);
     translate(destination.first_route, ids.flows);
   }
   translate(plant.flow_sources, ids.sources);
   translate(plant.replicas, ids.processes);
   std::ranges::sort(plant.replicas);
-  translate(plant.process_ids, ids.processes);
-  translate(plant.source_ids, ids.sources);
-  translate(plant.destination_ids, ids.destinations);
+  plant.process_ids.renumber(ids.processes.of);
+  plant.source_ids.renumber(ids.sources.of);
+  plant.destination_ids.renumber(ids.destinations.of);
 }
 
 // Every flow needs a source, and a source is only ever removed with its flows.
@@ -73,6 +71,10 @@ void gather_removed_flows(Plant& plant) {
 
 }  // namespace
 
+bool are_positions(const Numbering::Ids& ids) {
+  return ids.of.size() == ids.rows && std::ranges::is_sorted(ids.of);
+}
+
 Plant renumber(Plant file, const Numbering& ids, const RemovedLinks& removed) {
   Plant plant = std::move(file);
   translate_references(plant, ids);
@@ -80,9 +82,11 @@ Plant renumber(Plant file, const Numbering& ids, const RemovedLinks& removed) {
   spread(plant.processes, ids.processes, {.name = kRemoved, .removed = true});
   spread(plant.links, ids.links, {.media = false, .removed = true, .capacity = 1});
   spread(plant.sources, ids.sources, {.name = kRemoved, .removed = true});
-  spread(plant.flows.edit(), ids.flows, {.level = "flow", .format = {Essence::data, rate}, .removed = true});
+  plant.flows.renumber(ids.flows.of, ids.flows.rows,
+                       {.level = "flow", .format = {Essence::data, rate}, .removed = true});
   spread(plant.flow_sources, ids.flows, SourceId{0});
-  spread(plant.destinations.edit(), ids.destinations, {.name = kRemoved, .rate = rate, .removed = true});
+  plant.destinations.renumber(ids.destinations.of, ids.destinations.rows,
+                              {.name = kRemoved, .rate = rate, .removed = true});
   gather_removed_flows(plant);
   plant.source_levels = SourceLevels(plant);
 

@@ -12,4 +12,7 @@ using RemovedLinks = std::map<LinkId, std::pair<ProcessId, ProcessId>>;
 // Throws PlantError if a process runs out of ports.
 Plant renumber(Plant file, const Numbering& ids, const RemovedLinks& removed);
 
+// Whether each thing's id is its place in the file, and none is removed.
+bool are_positions(const Numbering::Ids& ids);
+
 }  // namespace fabric

@@ -1,4 +1,4 @@
-// Session descriptions (RFC 8866) of RFC 4175 video, L16 and L24 audio, and RFC 8331 data.
+// Session descriptions (RFC 8866) of RFC 4175, JPEG XS and H.264 video, L16 and L24 audio, and RFC 8331 data.
 #pragma once
 
 #include <map>
@@ -29,6 +29,7 @@ struct SdpMedia {
   std::vector<std::string> barred;                // or excludes
   std::vector<std::string> duplicates;            // the mids of its DUP group (RFC 7104), its own among them
   bool sent_twice = false;                        // to this one address, under two SSRCs (RFC 7104)
+  std::uint32_t kbit_rate = 0;                    // of b=AS
 };
 
 // Takes any encoding, and throws SdpError with the line only for broken syntax.
@@ -37,7 +38,14 @@ std::vector<SdpMedia> parse_sdp(std::string_view text);
 Essence essence_of(const SdpMedia& media);
 
 // Throws SdpError naming what is not supported. `rate` is used where the section states none.
+// A compressed picture's size and bit rate are 0 where it states none.
 Format format_of(const SdpMedia& media, Rate rate);
+
+// The same, to compare with a level's. What it leaves open is taken to suit.
+Format format_offered(const SdpMedia& media, const Format& level);
+
+// Whether it can stand as the value of a parameter, and be passed on as one.
+bool is_sdp_token(std::string_view text);
 
 Colorimetry colorimetry_of(const SdpMedia& media);
 

@@ -1,4 +1,4 @@
-// What a media section means under ST 2110-20, -30 and -40, in both directions.
+// What a media section means under ST 2110-20, -22, -30 and -40, in both directions.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +7,8 @@
 #include <boost/crc.hpp>
 #include <cmath>
 
+#include "base/wire/h264.h"
+#include "plant/coded.h"
 #include "plant/record.h"
 #include "plant/sdp.h"
 #include "plant/units.h"
@@ -44,6 +46,24 @@ void read_picture(const SdpMedia& media, Format& format) {
           fmt::format("even widths, equal fields and sides up to {}", kMaxPictureSide));
 }
 
+void read_h264(const SdpMedia& media, Format& format) {
+  if (const auto mode = media.parameters.find("packetization-mode"); mode != media.parameters.end())
+    require(mode->second == "0" || mode->second == "1", "packetization-mode " + mode->second, "0 and 1");
+  wire::h264::PictureSize size;
+  if (media.parameters.contains("sprop-parameter-sets")) {
+    for (const auto& [key, unit] : parse_parameter_sets(parameter(media, "sprop-parameter-sets")))
+      size = wire::h264::picture_size(unit).value_or(size);
+  }
+  if (media.parameters.contains("width"))
+    size = {parse_whole(parameter(media, "width")), parse_whole(parameter(media, "height"))};
+  require((size.width == 0) == (size.height == 0) && std::max(size.width, size.height) <= kMaxPictureSide,
+          fmt::format("the size {}x{}", size.width, size.height),
+          fmt::format("sides up to {}", kMaxPictureSide));
+  format.width = size.width;
+  format.height = size.height;
+  format.interlaced = media.parameters.contains("interlace");
+}
+
 void read_sound(const SdpMedia& media, Format& format) {
   require(media.channels > 0 && media.channels <= kMaxChannels,
           fmt::format("{}-channel audio", media.channels), fmt::format("1 to {} channels", kMaxChannels));
@@ -61,22 +81,32 @@ Format read_format(const SdpMedia& media, Rate rate) {
   const std::string name = media.encoding.empty()
                                ? fmt::format("payload type {} with no rtpmap", media.address.payload_type)
                                : "the encoding " + media.encoding;
-  require(audio ? is(media, "L16") || is(media, "L24") : is(media, "raw") || is(media, "smpte291"), name,
-          "raw, L16, L24 and smpte291");
+  const auto* codec =
+      std::ranges::find_if(kCodecNames, [&](const CodecNames& each) { return is(media, each.encoding); });
+  require(
+      audio ? is(media, "L16") || is(media, "L24") : codec != std::end(kCodecNames) || is(media, "smpte291"),
+      name, "raw, jxsv, H264, L16, L24 and smpte291");
   require(media.clock_rate == clock_rate(format.essence),
           fmt::format("{} at {} Hz", media.encoding, media.clock_rate),
           fmt::format("{} Hz", clock_rate(format.essence)));
   if (media.parameters.contains("exactframerate"))
     format.rate = parse_rate(parameter(media, "exactframerate"));
-  if (format.essence == Essence::video) read_picture(media, format);
+  if (format.essence == Essence::video) {
+    format.codec = static_cast<Codec>(codec - kCodecNames);
+    format.codec == Codec::h264 ? read_h264(media, format) : read_picture(media, format);
+    if (format.compressed()) format.max_bit_rate = std::int64_t{1000} * media.kbit_rate;
+  }
   if (audio) read_sound(media, format);
   return format;
 }
 
-std::string connection_lines(const std::string& address, const std::string& origin) {
-  if (!is_multicast(address)) return fmt::format("c=IN IP4 {}\r\n", address);
-  return fmt::format("c=IN IP4 {0}/{1}\r\na=source-filter: incl IN IP4 {0} {2}\r\n", address, kMulticastHops,
-                     origin);
+std::string connection_lines(const SdpStream& stream, const std::string& origin) {
+  const std::string& address = stream.address.address;
+  const std::string bandwidth =
+      stream.format.compressed() ? fmt::format("b=AS:{}\r\n", transport_kbit_rate(stream.format)) : "";
+  if (!is_multicast(address)) return fmt::format("c=IN IP4 {}\r\n{}", address, bandwidth);
+  return fmt::format("c=IN IP4 {0}/{1}\r\n{3}a=source-filter: incl IN IP4 {0} {2}\r\n", address,
+                     kMulticastHops, origin, bandwidth);
 }
 
 std::string colour_parameters(const Colorimetry& colour) {
@@ -85,6 +115,16 @@ std::string colour_parameters(const Colorimetry& colour) {
   if (colour.transfer != usual.transfer) text += fmt::format("TCS={}; ", colour.transfer);
   if (colour.range != usual.range) text += fmt::format("RANGE={}; ", colour.range);
   return text;
+}
+
+// H.264 states its profile, sampling and colour in each frame, and they may change at a cut.
+std::string codec_parameters(const SdpStream& stream) {
+  if (stream.format.codec == Codec::h264) return "packetization-mode=1; ";
+  const Colorimetry& colour = stream.colour;
+  std::string text = "packetmode=0; ";
+  for (const auto& [name, value] : colour.coding) text += fmt::format("{}={}; ", name, value);
+  return text + fmt::format("sampling=YCbCr-4:2:2; depth={}; colorimetry={}; TCS={}; RANGE={}; ",
+                            stream.format.depth, colour.colorimetry, colour.transfer, colour.range);
 }
 
 std::string encoding_lines(const SdpStream& stream) {
@@ -110,6 +150,13 @@ std::string encoding_lines(const SdpStream& stream) {
   const std::string_view scan = !format.interlaced        ? ""
                                 : stream.colour.segmented ? "interlace; segmented; "
                                                           : "interlace; ";
+  if (format.compressed()) {
+    return fmt::format(
+        "a=rtpmap:{0} {1}/90000\r\na=fmtp:{0} {2}width={3}; height={4}; exactframerate={5}; {6}"
+        "SSN=ST2110-22:2019; TP=2110TPW; {7}\r\n",
+        type, names_of(format.codec).encoding, codec_parameters(stream), format.width, format.height, rate,
+        scan, timing);
+  }
   return fmt::format(
       "a=rtpmap:{0} raw/90000\r\na=fmtp:{0} sampling=YCbCr-4:2:2; width={1}; height={2}; exactframerate={3}; "
       "depth={4}; {5}{8}PM=2110GPM; SSN=ST2110-20:2017; TP=2110TPW; TROFF={7}; {6}\r\n",
@@ -132,6 +179,21 @@ Format format_of(const SdpMedia& media, Rate rate) {
   }
 }
 
+Format format_offered(const SdpMedia& media, const Format& level) {
+  Format format = format_of(media, level.rate);
+  if (format.codec == Codec::h264 && !media.parameters.contains("width"))
+    format.interlaced = level.interlaced;
+  if (format.compressed() && format.width == 0)
+    std::tie(format.width, format.height) = std::pair(level.width, level.height);
+  format.max_bit_rate -= format.max_bit_rate / 10;  // the most that senders allow for headers
+  return format;
+}
+
+bool is_sdp_token(std::string_view text) {
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '.'; };
+  return !text.empty() && std::ranges::all_of(text, is_plain);
+}
+
 Colorimetry colorimetry_of(const SdpMedia& media) {
   Colorimetry colour;
   const auto read = [&](const std::string& name, std::string& value) {
@@ -147,6 +209,12 @@ Colorimetry colorimetry_of(const SdpMedia& media) {
   colour.segmented = media.parameters.contains("interlace") && media.parameters.contains("segmented");
   if (colour.colorimetry == "BT709-2" || colour.colorimetry == "BT601-5")  // as RFC 4175 spells them
     colour.colorimetry.erase(colour.colorimetry.find('-'));
+  for (const auto& [name, value] : media.parameters) {
+    const bool of_profile = name == "profile" || name == "level" || name == "sublevel";
+    if (is(media, "jxsv") ? of_profile && is_sdp_token(value)
+                          : is(media, "H264") && name == "sprop-parameter-sets")
+      colour.coding[name] = value;
+  }
   return colour;
 }
 
@@ -161,6 +229,7 @@ Colorimetry common_colour(const Plant& plant, const Format& level, const SpareCo
     if (common->colorimetry != colour.colorimetry) common->colorimetry = "UNSPECIFIED";
     if (common->transfer != colour.transfer) common->transfer = "UNSPECIFIED";
     if (common->range != colour.range) common->range = Colorimetry().range;
+    if (common->coding != colour.coding) common->coding.clear();
   }
   if (common) common->segmented = false;  // an output gives each field its own timestamp
   return common.value_or(Colorimetry());
@@ -194,12 +263,11 @@ std::string write_sdp(const SdpSession& session, std::span<const SdpStream> stre
       text += fmt::format("a=group:DUP {} {}\r\n", stream.duplicates, stream.mid);
   }
   for (const SdpStream& stream : streams) {
-    text += fmt::format(
-        "m={} {} RTP/AVP {}\r\n{}{}a=ts-refclk:{}\r\na=mediaclk:direct=0\r\na=mid:{}\r\n",
-        stream.format.essence == Essence::audio ? "audio" : "video", stream.address.port,
-        stream.address.payload_type,
-        connection_lines(stream.address.address, stream.sender.empty() ? session.origin : stream.sender),
-        encoding_lines(stream), session.reference_clock, stream.mid);
+    text += fmt::format("m={} {} RTP/AVP {}\r\n{}{}a=ts-refclk:{}\r\na=mediaclk:direct=0\r\na=mid:{}\r\n",
+                        stream.format.essence == Essence::audio ? "audio" : "video", stream.address.port,
+                        stream.address.payload_type,
+                        connection_lines(stream, stream.sender.empty() ? session.origin : stream.sender),
+                        encoding_lines(stream), session.reference_clock, stream.mid);
   }
   return text;
 }

@@ -156,6 +156,7 @@ std::vector<SdpMedia> parse_sdp(std::string_view text) {
       if (line[0] == 'm') sections.push_back({read_media(line.substr(2), session.media)});
       Section& current = sections.empty() ? session : sections.back();
       if (line[0] == 'c') read_connection(line.substr(2), current.media);
+      if (line.starts_with("b=AS:")) std::from_chars(line.begin() + 5, line.end(), current.media.kbit_rate);
       if (line[0] == 'a') read_attribute(line.substr(2), current);
     } catch (const std::invalid_argument& error) {
       throw SdpError(fmt::format("SDP line {}: {}", number, error.what()));

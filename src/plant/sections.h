@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <span>
 
 #include "plant/fields.h"
+#include "plant/gateways.h"
 #include "plant/level_names.h"
 #include "plant/load.h"
 #include "plant/seeded.h"
@@ -13,12 +15,14 @@ namespace fabric::plant_file {
 
 // The files that a plant file names: from its folder, or else from among those that came with it.
 struct Attachments {
-  const std::string& read(const std::string& name) const;  // throws PlantError
+  const std::string& read(const std::string& name) const;                // throws PlantError
+  std::vector<std::uint8_t> read_binary(const std::string& name) const;  // or std::invalid_argument
   std::string path(const std::string& name) const { return folder ? (*folder / name).string() : name; }
 
   std::optional<std::filesystem::path> folder;
   std::map<std::string, std::string>& files;
   std::map<std::string, std::string>& as_saved;  // the same, before they were decoded
+  std::set<std::string>* binary = nullptr;       // gets the names of those that are not text
 };
 
 // Each thing's values are drawn by its id, so that they stay when the file around it is edited.
@@ -33,14 +37,18 @@ struct Draws {
 
 void read_processes(const Fields& root, const Draws& draws, Plant& plant);
 void read_links(const Fields& root, const Draws& draws, Plant& plant);
-void read_endpoints(const Fields& root, const Attachments& attached, Plant& plant);
-void read_first_routes(const Fields& root, std::uint64_t seed, Plant& plant);
+// The first returns the `counts` for the second: how many destinations each entry has.
+std::vector<std::size_t> read_endpoints(const Fields& root, const Attachments& attached, Plant& plant);
+void read_first_routes(const Fields& root, std::span<const std::size_t> counts, std::uint64_t seed,
+                       Plant& plant);
+void read_panels(const Fields& root, Plant& plant);
+std::vector<GatewaySpec> read_gateways(const Fields& root, const Plant& plant);
 
 // Shared by the sections.
-void add_name(const Fields& entry, const std::string& name,
-              std::unordered_map<std::string, std::uint32_t>& ids);
+void add_name(const Fields& entry, std::string name, NameIds& ids);
 std::vector<ProcessId> read_process_ids(const Fields& entry, std::string_view key, const Plant& plant,
                                         std::optional<Role> role = {});
+std::vector<Network> read_networks(const Fields& table, std::string_view key);
 PlaneSet read_planes(const Fields& entry);
 std::string checked_address(const std::string& address);  // throws std::invalid_argument
 
@@ -53,10 +61,13 @@ struct LevelSpec {
   Colorimetry colour = {};
   bool sent_twice = false;       // to `edge`, as its SDP says
   bool filters_by_name = false;  // its SDP's source filter has a host that is not an IPv4 address
+  SharedList<std::uint8_t> black_frame = {};
 };
 
 // A source's or destination's levels. `extra` are the keys that a level may have beside its format's.
 std::vector<LevelSpec> read_levels(const Fields& entry, const Keys& extra, std::string_view edge_key,
                                    const Attachments& attached, const Plant& plant);
+
+void read_channel_maps(std::span<const LevelSpec> specs, std::span<Level> levels);
 
 }  // namespace fabric::plant_file

@@ -28,4 +28,12 @@ FlowId flow_on_level(const Plant& plant, SourceId source, std::string_view level
   return at == names.size() ? kNoFlow : plant.source_levels.flows(source)[at];
 }
 
+FlowId flow_for_level(const Plant& plant, SourceId source, std::string_view level) {
+  const FlowId same = flow_on_level(plant, source, level);
+  if (same != kNoFlow || !level.starts_with("audio")) return same;
+  const auto& flows = plant.sources[source].flows;
+  const auto is_audio = [&](FlowId flow) { return plant.flows[flow].format.essence == Essence::audio; };
+  return std::ranges::count_if(flows, is_audio) == 1 ? *std::ranges::find_if(flows, is_audio) : kNoFlow;
+}
+
 }  // namespace fabric

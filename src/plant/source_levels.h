@@ -38,4 +38,7 @@ class SourceLevels {
 // The source's flow on the level of that name, or kNoFlow.
 FlowId flow_on_level(const Plant& plant, SourceId source, std::string_view level);
 
+// What naming a source for one level means: that flow, or else its only audio.
+FlowId flow_for_level(const Plant& plant, SourceId source, std::string_view level);
+
 }  // namespace fabric

@@ -40,6 +40,14 @@ std::string_view first_piece(std::string_view bytes) {
   return bytes.substr(0, end);
 }
 
+std::string mapped(std::string_view text, int options) {
+  std::uint8_t* result = nullptr;
+  const auto size =
+      utf8proc_map(unsigned_bytes(text), std::ssize(text), &result, static_cast<utf8proc_option_t>(options));
+  const std::unique_ptr<void, decltype(&std::free)> release(result, std::free);
+  return size < 0 ? std::string(text) : std::string(result, result + size);
+}
+
 }  // namespace
 
 std::optional<std::string> decode_text(std::string_view bytes) {
@@ -68,11 +76,19 @@ bool mixes_encodings(std::string_view bytes) {
 }
 
 std::string fold_name(std::string_view name) {
-  std::uint8_t* folded = nullptr;
-  const auto size = utf8proc_map(unsigned_bytes(name), std::ssize(name), &folded,
-                                 static_cast<utf8proc_option_t>(UTF8PROC_CASEFOLD | UTF8PROC_COMPOSE));
-  const std::unique_ptr<void, decltype(&std::free)> release(folded, std::free);
-  return size < 0 ? std::string(name) : std::string(folded, folded + size);
+  if (std::ranges::any_of(name, [](unsigned char c) { return c > 0x7F; }))
+    return mapped(name, UTF8PROC_CASEFOLD | UTF8PROC_COMPOSE);
+  std::string folded(name);  // ASCII needs no tables, and is twenty times as quick without
+  for (char& c : folded) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
+  return folded;
+}
+
+std::string in_ascii(std::string_view text) {
+  std::string plain = mapped(text, UTF8PROC_STRIPMARK | UTF8PROC_COMPOSE);
+  std::erase_if(plain, [](unsigned char c) { return c >> 6U == 2; });  // all but a character's first byte
+  std::ranges::replace_if(
+      plain, [](unsigned char c) { return c < ' ' || c > '~'; }, '?');
+  return plain;
 }
 
 }  // namespace fabric

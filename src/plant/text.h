@@ -17,4 +17,7 @@ bool mixes_encodings(std::string_view bytes);
 // What a name has in common with its spellings in other letter cases, or with its accents stored apart.
 std::string fold_name(std::string_view name);
 
+// For displays that have only printable ASCII. Accents are dropped, and any other character becomes "?".
+std::string in_ascii(std::string_view text);
+
 }  // namespace fabric

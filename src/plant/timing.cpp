@@ -19,6 +19,10 @@ constexpr std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 
 
 // A frame's pixel groups are shared evenly among its packets, which may start anywhere in a row.
 std::size_t video_packet_bytes(const Format& format, std::size_t packets) {
+  if (format.compressed()) {
+    return wire::kRtpHeaderBytes +
+           divide_up(kFrameLengthBytes + format.max_frame_bytes(), packets) * packets_per_datagram(format);
+  }
   const std::size_t row = std::max(format.width / 2, 1U);
   const std::size_t total = row * format.height;
   const std::size_t groups = divide_up(total, packets);
@@ -29,9 +33,6 @@ std::size_t video_packet_bytes(const Format& format, std::size_t packets) {
 
 // No path has more than all the links of its plane, or takes longer one way than a link offset.
 Nanos round_trip_bound(const Plant& plant) {
-  Nanos offset{0};
-  for (const Destination& destination : plant.destinations)
-    offset = std::max(offset, destination.link_offset);
   Nanos longest{0};
   for (const Plane plane : kPlanes) {
     Nanos all{0};
@@ -39,6 +40,11 @@ Nanos round_trip_bound(const Plant& plant) {
       if (link.media && link.planes.has(plane)) all += worst_delay(link.a_to_b) + worst_delay(link.b_to_a);
     }
     longest = std::max(longest, all);
+  }
+  Nanos offset{0};
+  for (const Destination& destination : plant.destinations.stored()) {
+    offset = std::max(offset, destination.times().longest_from(plant.edition.made));
+    if (2 * offset >= longest) break;
   }
   return std::min(longest, 2 * offset);
 }
@@ -61,6 +67,11 @@ std::int64_t packets_per_frame(const Format& format, std::size_t max_bytes) {
     return scale_ceil(max_samples_per_frame(format.rate), 1, format.samples_per_packet);
   }
   if (format.packets_per_frame != 0) return format.packets_per_frame;
+  if (format.compressed()) {
+    return static_cast<std::int64_t>(
+        divide_up(kFrameLengthBytes + format.max_frame_bytes(),
+                  (max_bytes - wire::kRtpHeaderBytes) / packets_per_datagram(format)));
+  }
   const std::size_t fields = format.interlaced ? 2 : 1;
   std::size_t packets = divide_up(format.max_frame_bytes(), max_bytes * fields) * fields;
   while (video_packet_bytes(format, packets) > max_bytes) packets += fields;
@@ -85,6 +96,13 @@ std::int64_t trunk_bit_rate(const Format& format) {
   if (format.essence == Essence::audio) {
     return a_second(wire::kRunLabelBytes + format.samples_per_packet * format.instant_bytes(), kSampleRate,
                     format.samples_per_packet);
+  }
+  if (format.compressed()) {
+    const std::size_t packets = packets_per_frame(format);
+    const std::size_t labels = divide_up(packets, packets_per_datagram(format));
+    return a_second((wire::kRunLabelBytes + wire::kTagBytes) * labels +
+                        divide_up(kFrameLengthBytes + format.max_frame_bytes(), packets) * packets,
+                    format.rate.num, format.rate.den);
   }
   const std::size_t content = format.essence == Essence::data ? format.data_bytes : format.max_frame_bytes();
   return a_second(wire::kRunLabelBytes * packets_per_frame(format) + content, format.rate.num,
@@ -142,8 +160,8 @@ Nanos round_trip(const Plant& plant, std::span<const Port> path) {
 Nanos backlog_time(const Plant& plant) {
   Nanos offset{0};
   Rate slowest = plant.house_rate;
-  for (const Destination& destination : plant.destinations) {
-    offset = std::max(offset, destination.link_offset);
+  for (const Destination& destination : plant.destinations.stored()) {
+    offset = std::max(offset, destination.times().longest_from(plant.edition.made));
     if (destination.rate.num * slowest.den < slowest.num * destination.rate.den) slowest = destination.rate;
   }
   return offset + 2 * frame_period(slowest);

@@ -10,11 +10,21 @@ namespace fabric {
 // Backfill may get this far ahead of what a link can carry. The rest goes in its spare capacity.
 inline constexpr Nanos kBackfillQueue = 1ms;
 
+// On a trunk, a compressed frame begins with its length.
+inline constexpr std::size_t kFrameLengthBytes = 4;
+
 // The size of the format's largest RTP packet, with all its headers.
 std::size_t largest_packet(const Format& format);
 
 // Rounded up, for audio. For video with no stated count, the fewest that fit `max_bytes` each.
 std::int64_t packets_per_frame(const Format& format, std::size_t max_bytes = kMaxRtpBytes);
+
+// A compressed frame is shared evenly among its packets, so their size varies, and a trunk pads a datagram
+// that they do not fill. So this many small ones share a datagram, which keeps it seven eighths full. A big
+// flow has batches to itself, and those need no padding.
+constexpr std::int64_t packets_per_datagram(const Format& format) {
+  return format.compressed() && !format.big() ? 8 : 1;
+}
 
 // The largest RTP packet that a trunk over this link carries.
 std::size_t packet_room(const Link& link);

@@ -60,7 +60,11 @@ std::vector<std::string> choices(std::string_view inside) {
   std::vector<std::string> numbers;
   const std::size_t width = inside.front() == '0' ? dots : 1;
   check_count(*last - *first + 1, width);
-  for (std::int64_t n = *first; n <= *last; ++n) numbers.push_back(fmt::format("{:0{}}", n, width));
+  numbers.reserve(*last - *first + 1);
+  for (std::int64_t n = *first; n <= *last; ++n) {
+    const fmt::format_int digits(n);
+    numbers.emplace_back(width - std::min(width, digits.size()), '0').append(digits.data(), digits.size());
+  }
   return numbers;
 }
 

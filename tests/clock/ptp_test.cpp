@@ -44,7 +44,7 @@ TEST(Ptp, TsharkDecodesEveryKindWithoutComplaint) {
       "-e ptp.v2.messagelength -e ptp.v2.an.localstepsremoved -e _ws.expert -e _ws.malformed | sort -u",
       dump.string()));
   std::filesystem::remove(dump);
-  EXPECT_EQ(decoded, "0x00,294,,,\n0x08,44,,,\n0x0b,242,1,,\n");
+  EXPECT_EQ(decoded, "0x00,302,,,\n0x08,44,,,\n0x0b,250,1,,\n");
 }
 
 TEST(Ptp, MessagesReadBackAsWritten) {

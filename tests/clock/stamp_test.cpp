@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "base/wire/trunk.h"
+#include "tests/plant/small_plant.h"
+
 namespace fabric {
 namespace {
 
@@ -157,7 +160,7 @@ TEST_F(Ledger, AConfirmationOneWrapOldConfirmsNothing) {
   EXPECT_EQ(judge(span({video}), span({audio}), end), unconfirmed);
 }
 
-class Confirmations : public Ledger {
+class StampConfirmations : public Ledger {
  protected:
   using Gate = ClockStamp::Gate;
 
@@ -174,7 +177,7 @@ class Confirmations : public Ledger {
   std::array<StampSpan, 2> spans{StampSpan(0), StampSpan(1)};
 };
 
-TEST_F(Confirmations, GoNoFurtherThanTheLeastCheckedLink) {
+TEST_F(StampConfirmations, GoNoFurtherThanTheLeastCheckedLink) {
   hear(0, Plane::red);
   hear(1, Plane::red, {Gate(0, kEnd - 1ms), Gate(0, kEnd + 5ms)});
   EXPECT_FALSE(plays());
@@ -184,7 +187,7 @@ TEST_F(Confirmations, GoNoFurtherThanTheLeastCheckedLink) {
   EXPECT_TRUE(plays(true));
 }
 
-TEST_F(Confirmations, ByDifferentPlanesWillDoUntilALinkObjects) {
+TEST_F(StampConfirmations, ByDifferentPlanesWillDoUntilALinkObjects) {
   hear(0, Plane::red);
   hear(1, Plane::blue);
   EXPECT_TRUE(plays());
@@ -195,7 +198,19 @@ TEST_F(Confirmations, ByDifferentPlanesWillDoUntilALinkObjects) {
   EXPECT_TRUE(plays(true));
 }
 
-TEST_F(Confirmations, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
+TEST_F(StampConfirmations, ThatAreWithheldNeitherConfirmNorEndAnObjection) {
+  ClockStamp withheld = ClockStamp::of(good(1));
+  withheld.bytes[wire::kFlawsAt] |= wire::kWithheld;
+  hear(0, Plane::red);
+  ledger.note(1, withheld, Plane::red);
+  EXPECT_FALSE(plays());
+  hear(1, Plane::blue);
+  hear(1, Plane::red, {Gate(ClockStamp::objected, kEnd - 1ms)});
+  ledger.note(1, withheld, Plane::red);
+  EXPECT_FALSE(plays());
+}
+
+TEST_F(StampConfirmations, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
   const Gate outward = Gate::broken(true, true);
   const Gate inward = Gate::broken(false, true);
   hear(0, Plane::red, {inward});
@@ -210,13 +225,27 @@ TEST_F(Confirmations, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
   EXPECT_TRUE(plays(true));
 }
 
-TEST_F(Confirmations, ThatAreThinWillDoUntilALinkObjects) {
+TEST_F(StampConfirmations, ThatAreThinWillDoUntilALinkObjects) {
   hear(0, Plane::red);
   hear(1, Plane::red, {Gate(ClockStamp::thin)});
   EXPECT_TRUE(plays());
   EXPECT_FALSE(plays(true));
   hear(1, Plane::blue, {Gate(ClockStamp::objected | ClockStamp::void_)});
   EXPECT_FALSE(plays());
+}
+
+TEST_F(StampConfirmations, PassASourcesBluntLinkOnlyUnderAWideBound) {
+  const auto under_a_tolerance = [&](ProcessId clock, Nanos bound) {
+    ClockStamp stamp = ClockStamp::of(good(clock, bound));
+    StampSpan behind(clock);
+    behind.add(stamp);
+    Gate(ClockStamp::void_).sparing_wide_stamps(true).pass(stamp.bytes);
+    ledger.note(clock, stamp, Plane::red);
+    return ledger.judge(spans[0], behind, kEnd - 20ms, kEnd, false, 1ms);
+  };
+  hear(0, Plane::red);
+  EXPECT_EQ(under_a_tolerance(1, 5us), unconfirmed);
+  EXPECT_EQ(under_a_tolerance(2, 200us), proven);
 }
 
 TEST_F(Ledger, AForeignStreamIsNeverProven) {
@@ -226,6 +255,58 @@ TEST_F(Ledger, AForeignStreamIsNeverProven) {
   EXPECT_EQ(judge(foreign, foreign), assumed);
   EXPECT_EQ(judge(own, foreign), assumed);
   EXPECT_EQ(judge(span({good(1)}), foreign), assumed);
+}
+
+TEST_F(Ledger, OnlyAStreamPlacedByArrivalPlaysWhileTheClocksAreWithinAMillisecond) {
+  StampSpan foreign;
+  foreign.add(ClockStamp::of(good(0)).as_assumed());
+  span({good(0)});
+  const auto by_arrival = [&](const StampSpan& other) {
+    return ledger.judge(foreign, other, kEnd - 20ms, kEnd, false, 0ns, true);
+  };
+  const StampSpan loose = span({good(1, 850us)});
+  EXPECT_EQ(by_arrival(loose), assumed);
+  EXPECT_EQ(judge(foreign, loose), too_wide);
+  EXPECT_EQ(by_arrival(span({good(2, 1ms)})), too_wide);
+}
+
+TEST(ClocksTooWide, OnlyArrivalWidensARoutesBudget) {
+  const Plant plant = small_plant(R"(source = [{ name = "cam" },
+    { name = "evident", node = "in2", spare = true },
+    { name = "arriving", node = "in2", spare = true, sync_by_arrival = true }])");
+  const auto too_wide_with = [&](SourceId source, Nanos bound) {
+    const std::array route{plant.source_levels.flows(0)[0],
+                           with_channels(plant.source_levels.flows(source)[1], ChannelRange{0, 0})};
+    return has_clocks_too_wide(plant, route, 0ns, [&](ProcessId) { return bound; });
+  };
+  EXPECT_FALSE(too_wide_with(1, 5us));
+  EXPECT_TRUE(too_wide_with(1, 400us));
+  EXPECT_FALSE(too_wide_with(2, 400us));
+  EXPECT_TRUE(too_wide_with(2, 600us));
+}
+
+TEST_F(Ledger, AToleranceIsMetByABoundThatIsRoundedUp) {
+  const StampSpan picture = span({good(0)});
+  for (Nanos bound = 17us; bound < 10ms; bound += bound / 20) {
+    const StampSpan sound = span({good(1, bound)});
+    const Nanos apart = ledger.most_apart(picture, sound, kEnd - 20ms);
+    ASSERT_GE(apart, bound + 9us);
+    ASSERT_LE(apart, bound * 9 / 8 + 10us);
+    ASSERT_EQ(judge(picture, sound), too_wide);
+    ASSERT_EQ(ledger.judge(picture, sound, kEnd - 20ms, kEnd, false, apart), proven);
+    ASSERT_EQ(ledger.judge(picture, sound, kEnd - 20ms, kEnd, false, apart - 1ns), too_wide);
+  }
+}
+
+TEST_F(Ledger, AWideStampConfirmsOnlyAsWellAsItsOwnBound) {
+  const StampSpan picture = span({good(0)});
+  Fields early = good(1);
+  early.confirmed = kEnd - 1ms;
+  const StampSpan sound = span({early});
+  span({good(1, 300us)});
+  EXPECT_EQ(judge(picture, sound), unconfirmed);
+  EXPECT_EQ(ledger.judge(picture, sound, kEnd - 20ms, kEnd, false, 100us), too_wide);
+  EXPECT_EQ(ledger.judge(picture, sound, kEnd - 20ms, kEnd, false, 500us), proven);
 }
 
 TEST_F(Ledger, AForeignStreamsCohortCostsItNoBridge) {

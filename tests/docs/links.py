@@ -1,4 +1,4 @@
-"""Installs the manual, and follows every link in it. A link that works there works in a checkout too."""
+"""Follows every link in the manual as it is installed, and in the manual and journal of the checkout."""
 import os
 import re
 import subprocess
@@ -12,6 +12,8 @@ from urllib.parse import unquote, urlsplit
 
 from markdown_it import MarkdownIt
 from markdown_it.token import Token
+
+CHECKOUT = Path(__file__).resolve().parents[2]
 
 
 @cache
@@ -41,10 +43,10 @@ def links(page: Path) -> Iterator[tuple[str, Path, str]]:
                 yield link, target.resolve(), unquote(url.fragment)
 
 
-def dead_links(root: Path) -> list[str]:
+def dead_links(root: Path, pages: str = "**/*.md") -> list[str]:
     return [
         f"{page.relative_to(root)}: {link}"
-        for page in sorted(root.rglob("*.md"))
+        for page in sorted(root.glob(pages))
         for link, target, anchor in links(page)
         if not (target.is_relative_to(root) and target.exists()) or (anchor and anchor not in anchors(target))
     ]
@@ -71,10 +73,20 @@ class Links(unittest.TestCase):
         self.assertTrue((root / "docs/operating.md").exists())
         self.assertEqual(dead_links(root), [])
 
-    def test_the_journal_lists_every_page_and_experiment(self) -> None:
+    def test_no_link_is_dead_in_the_checkout(self) -> None:
+        for pages in ("*.md", "docs/**/*.md", "journal/**/*.md", "experiments/**/*.md"):
+            with self.subTest(pages):
+                self.assertEqual(dead_links(CHECKOUT, pages), [])
+
+    def test_the_journal_is_named_and_not_installed(self) -> None:
         root = self.install()
-        wanted = [*root.glob("journal/*.md"), *root.glob("experiments/*")]
-        self.assert_listed(root / "journal/README.md", wanted)
+        self.assertFalse((root / "journal").exists())
+        self.assertFalse((root / "experiments").exists())
+        self.assertIn("(`journal/README.md` in the source)", (root / "README.md").read_text())
+
+    def test_the_journal_lists_every_page_and_experiment(self) -> None:
+        wanted = [*CHECKOUT.glob("journal/*.md"), *CHECKOUT.glob("experiments/*")]
+        self.assert_listed(CHECKOUT / "journal/README.md", wanted)
 
     def test_dead_links_are_found(self) -> None:
         (self.folder / "a.md").write_text("# `a`, b\n\n# a b\n\n```\n# code\n[x](code.md)\n```\n")

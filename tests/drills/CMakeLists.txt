@@ -43,6 +43,7 @@ function(label_drills)
   endif()
 endfunction()
 cmake_language(DEFER CALL label_drills)
+cmake_language(DEFER CALL give_lanes)
 
 add_test(NAME drills.every-event COMMAND fabric-lab drill ${every_event} --simulate)
 add_test(NAME drills.search COMMAND fabric-lab search --seeds 40 --jobs 1)
@@ -53,6 +54,28 @@ add_test(NAME drills.search-kept-editions COMMAND fabric-lab search --first 2000
 add_test(NAME drills.search-upkeep COMMAND fabric-lab search --first 100000000000 --seeds 30 --jobs 1 --theme rolling-restart full-disks removal)
 add_test(NAME drills.search-disks COMMAND fabric-lab search --first 900000000000 --seeds 24 --jobs 1 --theme bad-disks power-cuts full-restore)
 add_test(NAME drills.search-long-history COMMAND fabric-lab search --first 900000000000 --seeds 2 --jobs 1 --theme long-history)
+add_test(NAME drills.search-weather COMMAND fabric-lab search --first 2010000000000 --seeds 30 --jobs 1 --theme host-stalls burst-loss narrow-link)
+add_test(NAME drills.search-offsets COMMAND fabric-lab search --first 2020000000000 --seeds 30 --jobs 1 --theme offset-changes)
+add_test(NAME drills.search-locked-recovery COMMAND fabric-lab search --first 2030000000000 --seeds 8 --jobs 1 --theme locked-recovery)
+add_test(NAME drills.search-features-in-recovery COMMAND fabric-lab search --first 2040000000000 --seeds 16 --jobs 1 --theme recovery)
+add_test(NAME drills.search-features COMMAND fabric-lab search --first 2070000000000 --seeds 60 --jobs 1)
+
+# The link offset that is advised must play clean on drawn links.
+set(advised ${python} ${PROJECT_SOURCE_DIR}/bench/link_offsets.py --lab $<TARGET_FILE:fabric-lab> --only-advised)
+add_test(NAME drills.advised-offsets COMMAND ${advised} --seeds 6 --seconds 120)
+add_test(NAME drills.KnownIssue.advised-offset COMMAND ${must_fail} "which lost [1-9]" ${advised} --first 211 --seeds 1)
+
+# Takes on rough networks, cut short to 30 big salvos.
+foreach(name lossy-long-link lossy-planes stalling-nodes)
+  add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate --seconds 24)
+endforeach()
+add_test(NAME drills.KnownIssue.slow-room
+         COMMAND ${must_fail} "limit[^\n]*take_ms.salvo.failed" $<TARGET_FILE:fabric-lab> drill slow-room --simulate --seconds 24)
+foreach(seed RANGE 1 10)
+  add_test(NAME drills.slow-room-${seed} COMMAND fabric-lab drill ${here}/any-seed/slow-room.toml --seed ${seed} --simulate)
+endforeach()
+add_test(NAME drills.KnownIssue.slow-venues
+         COMMAND ${must_fail} "limit[^\n]*take_ms.salvo" $<TARGET_FILE:fabric-lab> drill slow-venues --simulate --seconds 24)
 
 # On drawn plants no frame or take may fail. How fast the takes are is for `drawn-day` to say.
 foreach(seed RANGE 1 6)
@@ -90,6 +113,7 @@ function(sabotaged name defence violation)
   add_test(NAME drills.${name} COMMAND ${must_fail} ${violation} ${PROJECT_BINARY_DIR}/fabric-lab-sabotaged drill ${ARGN} --simulate)
   set_tests_properties(drills.${name} PROPERTIES ENVIRONMENT FABRIC_SABOTAGE=${defence})
 endfunction()
+sabotaged(kernel-stamps-believed kernel-stamps-believed "P3 misaligned" ${here}/kernel-steps-in-a-gap.toml)
 sabotaged(audio-is-taken-late audio-is-taken-late "P3 misaligned[^\n]*one steady clock" --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1)
 sabotaged(unlock-releases-nothing unlock-releases-nothing "P2 not_released" ${here}/unlock-releases-a-cue.toml)
 
@@ -98,12 +122,20 @@ add_test(NAME drills.real COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill
 add_test(NAME drills.real-loss COMMAND ${must_fail} "P6 lost_frames" ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/loss.toml --timing strict)
 add_test(NAME drills.real-apply COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/apply-after-restarts.toml --timing ignore)
 add_test(NAME drills.real-big-pictures COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/big-pictures.toml --timing ignore)
-set_tests_properties(drills.real drills.real-loss drills.real-apply drills.real-big-pictures PROPERTIES PROCESSORS 2)
 set_tests_properties(drills.real drills.real-apply drills.real-big-pictures PROPERTIES SKIP_RETURN_CODE 3)
+add_test(NAME drills.real-hand-over COMMAND ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/hand-over-big-pictures.toml --timing ignore)
+set_tests_properties(drills.real-hand-over PROPERTIES SKIP_RETURN_CODE 3)
+# A wait for a CPU would make these inconclusive.
+set_tests_properties(drills.real drills.real-apply drills.real-big-pictures drills.real-hand-over PROPERTIES PROCESSORS ${wide_cpus})
+covers_glue(drills.real)
+execute_process(COMMAND unshare --net test -w /dev/net/tun RESULT_VARIABLE no_tunnels ERROR_QUIET)
+if(NOT no_tunnels)
+  add_test(NAME drills.real-wan COMMAND ${own_cpus} $<TARGET_FILE:fabric-lab> drill ${here}/real/wan.toml --timing ignore)
+  set_tests_properties(drills.real-wan PROPERTIES PROCESSORS ${wide_cpus} SKIP_RETURN_CODE 3)
+endif()
 add_test(NAME drills.real-limit COMMAND ${must_fail} "limit[^\n]*frames.total" ${own_network} $<TARGET_FILE:fabric-lab> drill ${here}/real/limit.toml)
-set_tests_properties(drills.real-limit PROPERTIES PROCESSORS 2)
 add_test(NAME drills.real-verdicts COMMAND ${python} ${here}/verdicts.py)
-set_tests_properties(drills.real-verdicts PROPERTIES PROCESSORS 2 ENVIRONMENT BUILD=${PROJECT_BINARY_DIR})
+set_tests_properties(drills.real-verdicts PROPERTIES ENVIRONMENT BUILD=${PROJECT_BINARY_DIR})
 
 fabric_test(drill fabric_search)
 
@@ -118,7 +150,8 @@ clock_drill(leader-handover 120 clock-handover-jumps)
 clock_drill(leader-handover-source-step 60 clock-skips-confirmation)
 clock_drill(leader-handover-boundary-step 40 clock-follows-steps)
 clock_drill(leader-handover-asymmetry 40 clock-ignores-path-change clock-ignores-bounds)
-clock_drill(clock-queues 58 clock-follows-queues)
+clock_drill(clock-queues 58)
+sabotaged(queues-at-a-room.clock-follows-queues clock-follows-queues "P6 lost_frames" ${here}/queues-at-a-room.toml)
 clock_drill(clock-steps 200)
 clock_drill(clock-venues 32 clock-ignores-rifts)
 clock_drill(host-clocks 60)

@@ -61,8 +61,12 @@ class LongShow(unittest.TestCase):
         """systemd gives %i escaped."""
         self.assertIn("--name %i", (ROOT / "packaging/process.service.in").read_text())
         (self.folder / "plant.toml").write_text(re.sub(r"\bout\b", "régie", PLANT_FILE.read_text()))
-        for name, cause in ((r"r\xc3\xa9gie", "régie is a node"), (r"r\xc3\xa9gi", '"régi"')):
-            command = [FABRIC, "router", "plant.toml", "--name", name, "--dir", "run"]
+        for role, name, cause in (
+            ("router", r"r\xc3\xa9gie", "régie is a node"),
+            ("router", r"r\xc3\xa9gi", '"régi"'),
+            ("gateway", r"r\xc3\xa9gi", "no gateway named régi"),
+        ):
+            command = [FABRIC, role, "plant.toml", "--name", name, "--dir", "run"]
             done = subprocess.run(command, cwd=self.folder, text=True, capture_output=True)
             self.assertIn(cause, done.stderr)
 

@@ -1,9 +1,9 @@
-cmake_language(DEFER CALL reserve_cpus_for_plants)
+cmake_language(DEFER CALL give_lanes)
 set(independent ${python} -m tests.independent)
 add_test(NAME independent.Promises COMMAND ${independent} --fabric $<TARGET_FILE:fabric> --seconds 30
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-# It keeps 25 processes busy, so it runs alone, and the label leaves it out of CI's sanitizer stage.
-set_tests_properties(independent.Promises PROPERTIES TIMEOUT 600 RUN_SERIAL ON LABELS long)
+# It keeps 25 processes busy, so its lane is wide, and the label keeps it from the sanitizers.
+set_tests_properties(independent.Promises PROPERTIES TIMEOUT 600 PROCESSORS ${wide_cpus} LABELS long)
 
 foreach(trial SlowCommit LaggingReplica LongSchedule SavedSalvos AbsentBesideLossy FullLinks LatePlane Recovery
               Restore MissedApply Readings ThirdParty)
@@ -11,9 +11,11 @@ foreach(trial SlowCommit LaggingReplica LongSchedule SavedSalvos AbsentBesideLos
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
   set_tests_properties(independent.${trial} PROPERTIES TIMEOUT 600 LABELS long)
 endforeach()
+set_property(TEST independent.LongSchedule PROPERTY PROCESSORS ${wide_cpus})  # it keeps two busy on average
 
 # Folders and backups that earlier releases wrote. Never write one again.
-foreach(release 0.3.0 0.5.0 0.6.0 0.6.0-rules-4 0.7.0 0.3.0-cue 0.5.0-cue 0.6.0-cue 0.7.0-cue)
+foreach(release 0.3.0 0.5.0 0.6.0 0.6.0-rules-4 0.7.0 0.8.0 0.3.0-cue 0.5.0-cue 0.6.0-cue 0.7.0-cue
+                0.8.0-cue 0.8.0-eventful)
   add_test(NAME independent.UpgradeFrom${release}
            COMMAND ${independent}.upgrade tests/independent/stored/${release}.tar.xz --fabric $<TARGET_FILE:fabric>
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
@@ -25,3 +27,4 @@ add_test(NAME independent.Forgeries COMMAND ${independent} --record tests/indepe
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME independent.Excuses COMMAND ${python} -m unittest tests.independent.history_test
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+set_tests_properties(independent.Forgeries independent.Excuses PROPERTIES PROCESSORS 1)

@@ -26,7 +26,10 @@ def waiting_at(changes: list[Call], refusal: Call) -> int:
 
 def check_no_trace(record: Record, salvo: Salvo, verdict: Verdict) -> None:
     """Until a sending gets something other than 503, the id is free."""
+    taken = next((call for call in salvo.calls if call.body and call.status != 503), None)
     for call in salvo.calls[1:] if salvo.calls[0].status == 503 else []:
+        if taken and not call.body and taken.sent < call.done:
+            continue  # a look-up that overlaps that sending may see it
         if call.status in (200, 201, 404, 409):
             free = call.status != 409 and not call.reply.get("resent") if call.body else call.status == 404
             verdict.expect("shed no_trace", free, lambda: told(record, call))

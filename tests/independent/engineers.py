@@ -72,7 +72,7 @@ class Engineers:
             return True
 
     def replace_replica(self, draw: random.Random, seat: str) -> bool:
-        """As docs/replicas.md says, on a host where `fabric up` runs."""
+        """As docs/changing.md says, on a host where `fabric up` runs."""
         with self.editing:
             newcomer = f"{seat}{SUCCESSOR}{next(self.numbers)}"
             body = {"toml": plant_text(draw, self.parts, self.plant.seated | {seat: newcomer})}

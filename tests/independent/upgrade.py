@@ -15,18 +15,19 @@ from . import rings
 from .cues import sleep_until
 from .parts import table
 from .plant import Plant, free_ports, wait_for
-from .record import FRAME, SECOND, Json, Record, now
+from .record import FRAME, SECOND, Json, Record, instant_of, now
 from .trials.trial import Trial
 
-REPLICA = "room1-registry1"
+REPLICA, *OTHER_REPLICAS = (f"room1-registry{n}" for n in (1, 2, 3))
 SALVOS = ("cut", "bad", "cancelled", "tomorrow", "fired", "through")
 DELAY = "sources/venue1-cam8/audio-delay"
+KEPT = ("locks", "overrides", "saved", "saved/wall", "saved/all", DELAY)
 SOON = 20 * 25  # frames: long enough for the upgrade
 
 
-def api(plant: Plant, method: str, path: str, body: Json | None = None) -> Any:
+def api(plant: Plant, method: str, path: str, body: Json | None = None, via: str = REPLICA) -> Any:
     for _ in range(300):
-        answer = plant.ask(REPLICA, method, f"/api/v1/{path}", body)
+        answer = plant.ask(via, method, f"/api/v1/{path}", body)
         if answer.status not in (0, 503, 504):
             break
         time.sleep(0.2)
@@ -71,8 +72,7 @@ def backup_of(plant: Plant) -> Json:
 
 
 def stored(plant: Plant) -> Json:
-    paths = ["locks", "overrides", "saved", "saved/wall", "saved/all", DELAY]
-    return {path: api(plant, "GET", path) for path in paths + [f"salvos/{name}" for name in SALVOS]}
+    return {path: api(plant, "GET", path) for path in (*KEPT, *(f"salvos/{name}" for name in SALVOS))}
 
 
 def all_live(plant: Plant) -> bool:
@@ -88,11 +88,15 @@ def started(fabric: Path, folder: Path, options: argparse.Namespace) -> Plant:
     return Plant(fabric, folder, options.base_port, 1, folder / "plant.toml")
 
 
-def kill(plant: Plant) -> None:
-    for name in plant.processes:  # the harder case: the log is left with its write-ahead file
+def kill_some(plant: Plant, names: list[str]) -> None:
+    for name in names:
         plant.signal(name, signal.SIGKILL)
-    for name in plant.processes:
+    for name in names:
         plant.has_ended(name, within=30)
+
+
+def kill(plant: Plant) -> None:
+    kill_some(plant, list(plant.processes))  # the harder case: the log is left with its write-ahead file
     plant.stop()
 
 
@@ -152,6 +156,124 @@ def check_cue(options: argparse.Namespace, folder: Path, said: Json, results: di
         results["a resend is known"] = again.get("resent", False)
         results["its record keeps its frame"] = again["frame"] == said["cue"]["frame"]
         results["its route stands"] = again["routes"][0]["state"] == "accepted"
+    finally:
+        plant.stop()
+
+
+def accept(plant: Plant, path: str, body: Json, via: str = REPLICA) -> None:
+    """Then waits for its takes to be settled."""
+    answer = api(plant, "POST", path, body, via)
+    if answer["outcome"] != "accepted":
+        raise RuntimeError(f"{path}: {answer}")
+    time.sleep(1.5)
+
+
+def recover_lost_changes(plant: Plant) -> None:
+    """From a replica that has missed a take, a lock, a delay, and a cue that is cancelled afterwards."""
+    kill_some(plant, [REPLICA])
+    via = OTHER_REPLICAS[0]
+    routes = [{"destination": f"room1-mon{n}", "source": "venue1-cam6"} for n in (3, 4)]
+    frame = now() // FRAME + 2 * SOON
+    accept(plant, "salvos", salvo("lost-take", "room1-mon8", "venue1-cam7"), via)
+    accept(plant, "locks", {"id": "lost-lock", "destinations": ["room1-mon5"], "reason": "lost"}, via)
+    api(plant, "PUT", "sources/venue1-cam7/audio-delay", {"delay": "4ms"}, via)
+    accept(plant, "salvos", {"id": "lost-cue", "routes": routes, "require": "all", "frame": frame}, via)
+    kill_some(plant, OTHER_REPLICAS)
+    plant.start(REPLICA)
+
+    def hears_all() -> bool:
+        return all(each["now"] for each in api(plant, "POST", "admin/recover")["differences"])
+
+    time.sleep(5)
+    wait_for(hears_all, 60)
+    api(plant, "POST", f"admin/recover?confirm={api(plant, 'POST', 'admin/recover')['log']['epoch']}")
+    for name in OTHER_REPLICAS:
+        plant.start(name)
+    all_live(plant)
+    api(plant, "DELETE", "salvos/lost-cue")
+    sleep_until(frame * FRAME + SECOND)
+
+
+def write_eventful(options: argparse.Namespace, folder: Path) -> None:
+    """A folder whose plant was recovered, changed on air, restarted with another file, and changed again."""
+    guest = table("source", name="venue1-guest", node="venue1-node1")
+    extra = table("destination", name="extra", node="room1-node1", route="venue1-cam2")
+    plant = started(options.old, folder, options)
+    try:
+        fill(plant, lasting=True)
+        recover_lost_changes(plant)
+        accept(plant, "admin/plant", {"id": "add", "toml": Trial.plant_text(guest) + extra})
+        accept(plant, "salvos", salvo("guest", "extra", "venue1-guest"))
+        accept(plant, "salvos", salvo("guest-too", "room1-mon4", "venue1-guest"))
+        accept(plant, "admin/plant", {"id": "remove", "toml": Trial.plant_text(guest), "force": True})
+    finally:
+        plant.stop()
+    # It lacks a source that is on air, gives the others new ids, and numbers the outputs' frames differently.
+    first = table("source", name="venue1-first", node="venue1-node2")
+    other = Trial.plant_text(first).replace("room1-mon{1..8}", "room1-mon{0..8}").replace("200ms", "130ms")
+    (folder / "plant.toml").write_text(other)
+    plant = started(options.old, folder, options)
+    try:
+        accept(plant, "salvos", salvo("first", "room1-mon4", "venue1-first"))
+        accept(plant, "salvos", salvo("regretted", "room1-mon2", "venue1-cam8"))
+        accept(plant, "undo", {"id": "undo"})
+        accept(plant, "admin/plant", {"id": "add-again", "toml": other + extra})
+        all_live(plant)
+        time.sleep(15)  # for every replica to fill the gaps in its as-run log, and write it
+        said = {"state": whole_state(plant, REPLICA), "as_run": as_run_of(plant, REPLICA)}
+        said |= {"contents": backup_of(plant), "backup": api(plant, "GET", "admin/backup")}
+        (folder / "said.json").write_text(json.dumps(said))
+    finally:
+        kill(plant)
+
+
+def whole_state(plant: Plant, via: str) -> Json:
+    state = {path: api(plant, "GET", path, via=via) for path in (*KEPT, "history?limit=1000")}
+    for each in state["history?limit=1000"]:
+        state[f"history/{each['id']}"] = api(plant, "GET", f"history/{each['id']}", via=via)
+    destinations = api(plant, "GET", "destinations", via=via)
+    return state | {"wanted": {row["name"]: row["wanted"] for row in destinations}}
+
+
+def as_run_of(plant: Plant, via: str) -> list[Json]:
+    return list(api(plant, "GET", "as-run?all=true&limit=100000", via=via))
+
+
+def check_eventful(options: argparse.Namespace, folder: Path, said: Json, results: dict[str, bool]) -> None:
+    """Each replica replays its own log, and reads its own as-run file."""
+    # One salvo was cancelled a day before its time. What happens from now on falls outside all the rest.
+    times = [instant_of(line["time"]) for line in said["as_run"] if line["salvo"] != "cancelled"]
+
+    def is_old(line: Json) -> bool:
+        return line["salvo"] == "cancelled" or times[-1] <= instant_of(line["time"]) <= times[0]
+
+    plant = started(options.fabric, folder, options)
+    try:
+        results["every destination is live"] = all_live(plant)
+        for name in (REPLICA, *OTHER_REPLICAS):
+            state = whole_state(plant, name)
+            for path, value in said["state"].items():
+                results[f"{path} is as it was at {name}"] = keeps(value, state.get(path))
+            lines = list(filter(is_old, as_run_of(plant, name)))
+            results[f"the as-run log is as it was at {name}"] = keeps(said["as_run"], lines)
+        results["a new backup holds the same"] = backup_of(plant) == said["contents"]
+        preview = api(plant, "POST", "admin/restore", said["backup"])
+        results["its backup would change nothing"] = not preview["differences"]
+        locked = api(plant, "POST", "salvos", salvo("locked", "room1-mon5", "venue1-cam1"))
+        results["a lock that a node had kept still rejects"] = locked["outcome"] == "rejected"
+    finally:
+        plant.stop()
+
+
+def check_rebuild(options: argparse.Namespace, folder: Path, said: Json, results: dict[str, bool]) -> None:
+    folder.mkdir()
+    (folder / "plant.toml").write_text(said["backup"]["plant_file"]["toml"])
+    plant = started(options.fabric, folder, options)
+    try:
+        preview = api(plant, "POST", "admin/restore", said["backup"])
+        api(plant, "POST", f"admin/restore?confirm={preview['log']['epoch']}", said["backup"])
+        is_whole = wait_for(lambda: bool(backup_of(plant) == said["contents"]), 60)
+        results["the plant can be rebuilt from its backup alone"] = is_whole and all_live(plant)
     finally:
         plant.stop()
 
@@ -227,6 +349,7 @@ def main() -> int:
     parser.add_argument("old", type=Path, help="the earlier build's fabric, or a folder that was stored")
     parser.add_argument("--store", type=Path, help="only write the folder, to this new .tar.xz")
     parser.add_argument("--cue", action="store_true", help="the folder holds just a scheduled salvo")
+    parser.add_argument("--eventful", action="store_true", help="it is recovered, and its file changed")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, default=free_ports())
     options = parser.parse_args()
@@ -237,6 +360,8 @@ def main() -> int:
             shutil.unpack_archive(options.old, folder)
         elif options.cue:
             write_cue(options, folder)
+        elif options.eventful:
+            write_eventful(options, folder)
         else:
             write_folder(options, folder)
         if options.store:
@@ -245,6 +370,9 @@ def main() -> int:
         said = json.loads((folder / "said.json").read_text())
         if "cue" in said:
             check_cue(options, folder, said, results)
+        elif "state" in said:
+            check_eventful(options, folder, said, results)
+            check_rebuild(options, Path(root, "rebuilt"), said, results)
         else:
             check_folder(options, folder, said, results)
             check_restore(options, Path(root, "restored"), said, results)

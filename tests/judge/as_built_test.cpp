@@ -26,16 +26,21 @@ Nanos lean_across(std::string_view link, std::string_view last_link = "mtu = 150
   return paths.lean(plant.process_ids.at("out")).outputs_early;
 }
 
-TEST(AsBuilt, AClockLeansByTheHiddenDelayBetweenItAndTheRoot) {
-  EXPECT_EQ(lean_across(R"(hidden_delay = "4ms")"), 0ms);
-  EXPECT_EQ(lean_across(R"(hidden_delay = "5ms")"), 2ms);
-  EXPECT_EQ(lean_across(R"(hidden_delay = "30ms")"), 30ms);
-  EXPECT_EQ(lean_across(R"(hidden_delay = "30ms")", R"(hidden_delay = "3ms")"), 33ms);
+TEST(AsBuilt, AClockLeansByWhatIsHiddenBeyondAStatedDelayBetweenItAndTheRoot) {
+  const auto beyond = [](int ms) {
+    return fmt::format(R"(delay = "1ms", max_asymmetry = "0ms", hidden_delay = "{}ms")", ms);
+  };
+  EXPECT_EQ(lean_across(beyond(4)), 0ms);
+  EXPECT_EQ(lean_across(beyond(5)), 2ms);
+  EXPECT_EQ(lean_across(beyond(30)), 30ms);
+  EXPECT_EQ(lean_across(beyond(30), beyond(3)), 33ms);
+  EXPECT_EQ(lean_across(R"(hidden_delay = "30ms")"), 0ms);
 }
 
 TEST(AsBuilt, AStatedAsymmetryHoldsOnlyIfTheLinkIsNoLongerThanStated) {
   EXPECT_EQ(lean_across(R"(hidden_delay = "30ms", latency = "30ms", max_asymmetry = "1ms")"), 0ms);
-  EXPECT_EQ(lean_across(R"(hidden_delay = "30ms", latency = "20ms", max_asymmetry = "1ms")"), 30ms);
+  EXPECT_EQ(lean_across(R"(hidden_delay = "30ms", latency = "20ms", max_asymmetry = "1ms")"), 10500us);
+  EXPECT_EQ(lean_across(R"(hidden_delay = "30ms", delay = "1ms", max_asymmetry = "20ms")"), 30ms);
 }
 
 TEST(AsBuilt, ALinkThatHidesNothingExcusesNothing) {

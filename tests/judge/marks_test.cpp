@@ -20,8 +20,10 @@ TEST(Marks, EachIsCountedUnderANameOfItsOwnHereAndFromAWitness) {
     Stage present;
     play_mark(present, value);
     const Verdict verdict = present.finish();
-    EXPECT_THAT(kinds(verdict),
-                ElementsAre(value <= static_cast<int>(Mark::clock_bound) ? "muted" : "muted_as_foreign"))
+    EXPECT_THAT(
+        kinds(verdict),
+        ElementsAre(Mark(value) == Mark::out_of_step || Mark(value) == Mark::other_stream ? "muted_as_foreign"
+                                                                                          : "muted"))
         << value;
     ASSERT_THAT(verdict.unclean, ElementsAre(Pair(MatchesRegex("marked_[a-z_]+"), 1))) << value;
     EXPECT_TRUE(names.insert(verdict.unclean.begin()->first).second) << value;

@@ -49,6 +49,65 @@ TEST(Refusals, NoCauseHoldsInAHealthyPlant) {
     EXPECT_FALSE(refusal_stands(reason)) << reason;
 }
 
+TEST(Refusals, AProcessHasNoCpuTimeOnlyIfItWasStarvedOrThePlantFilledItsCpus) {
+  const std::string reason = R"("red1" has no CPU time for another flow)";
+  const auto starve = [](const char* name, std::int64_t until) {
+    return [=](Stage& stage) {
+      stage.judge().note_starvation(
+          {{stage.plant().process_ids.at(name), {{stage.due(0), stage.due(until)}}}});
+    };
+  };
+  EXPECT_FALSE(refusal_stands(reason));
+  EXPECT_TRUE(refusal_stands(reason, starve("red1", 290)));
+  EXPECT_FALSE(refusal_stands(reason, starve("red1", 100)));
+  EXPECT_FALSE(refusal_stands(reason, starve("red2", 290)));
+  EXPECT_TRUE(refusal_stands(reason, [](Stage& stage) {
+    stage.judge().note_full_cpus({stage.due(250), stage.due(290)});
+  }));
+}
+
+TEST(Refusals, ALinkIsFullOnlyIfItWasLatelyHeldToLessThanIsAskedOfIt) {
+  const std::string reason =
+      R"(the link from "red1" to "red2" is full: it has just carried no more than 1 Mbit/s)";
+  const auto limit = [](bool that_link, std::int64_t until, double bits_per_s) {
+    return [=](Stage& stage) {
+      const Plant& plant = stage.plant();
+      const auto link = std::ranges::find_if(plant.links, [&](const Link& each) {
+        return (plant.processes[each.a].name + plant.processes[each.b].name == "red2red1") == that_link;
+      });
+      stage.judge().note_rate_limits(
+          {{static_cast<LinkId>(link - plant.links.begin()), {stage.due(0), stage.due(until)}, bits_per_s}});
+    };
+  };
+  EXPECT_FALSE(refusal_stands(reason));
+  EXPECT_TRUE(refusal_stands(reason, limit(true, 290, 1e6)));
+  EXPECT_FALSE(refusal_stands(reason, limit(false, 290, 1e6)));
+  EXPECT_FALSE(refusal_stands(reason, limit(true, 100, 1e6)));
+  EXPECT_FALSE(refusal_stands(reason, limit(true, 290, 1e9)));
+}
+
+TEST(Refusals, StrainRefusesNoForcedTakeAndNoCueOverTwoSecondsAhead) {
+  const auto stands = [](const char* reason, bool host_stalls, std::int64_t ahead, bool force) {
+    Stage stage;
+    const Window starved{stage.due(250), stage.due(290)};
+    host_stalls ? stage.judge().note_host_stalls({starved}) : stage.judge().note_full_cpus(starved);
+    const std::string body = fmt::format(
+        R"({{"id": "a", "frame": {}, "force": {}, "routes": [{{"destination": "mon1", "source": "cam2"}}]}})",
+        stage.absolute(300 + ahead), force);
+    const RouteAnswer route{.destination = "mon1", .state = "rejected", .reason = reason};
+    stage.record("POST", "/api/v1/salvos", body, 300, 200, stage.reply("a", "rejected", 0, {route}));
+    stage.play(310, on("mon1", 280, 285, lose));
+    return stage.finish().violation_counts["unfounded_refusal"] == 0;
+  };
+  for (const auto& [reason, host_stalls] :
+       {std::pair("has no CPU time", false), {"has no CPU time", true}, {"cannot keep up", false}}) {
+    SCOPED_TRACE(fmt::format("{}, host stalls: {}", reason, host_stalls));
+    EXPECT_TRUE(stands(reason, host_stalls, 90, false));
+    EXPECT_FALSE(stands(reason, host_stalls, 90, true));
+    EXPECT_FALSE(stands(reason, host_stalls, 110, false));
+  }
+}
+
 TEST(Refusals, AWholeRequestNeedsItsCauseToo) {
   const auto judged = [](int status, const std::string& reply, bool cut_off) {
     Stage stage;

@@ -79,6 +79,34 @@ TEST(Splits, AreNotExcusedByAFaultLongBeforeOrAfterTheFrame) {
   EXPECT_FALSE(excuses_split(hit(Kind::down, "reg2", 201, 220)));
 }
 
+TEST(Splits, CountATakeThatMissedAndWasReplacedBeforeItCouldCut) {
+  Stage stage({.strict = false});
+  stage.post("a", 10, "accepted", 12, {{"mon1", "cam2"}, {"mon2", "cam2"}});
+  stage.post("b", 14, "accepted", 16, {{"mon2", "split"}});
+  stage.ask("GET", "a", 50, "accepted", 12, {{"mon1", "cam2"}, {"mon2", "cam2", "accepted", 16}});
+  stage.play(60, [](Shot& shot) {
+    if (shot.destination == "mon1" && shot.number == 12) shot.show("cam2");
+    if (shot.destination == "mon2" && shot.number == 16) shot.show("split");
+  });
+  EXPECT_EQ(stage.finish().split_salvos, 1U);
+}
+
+TEST(Splits, LeaveOutAStoppedDestinationUnlessItShowsTheOldSourceAgain) {
+  for (const std::int64_t old_frames : {0, 1}) {
+    Stage stage({.strict = false});
+    stage.post("a", 10, "accepted", 12, {{"mon1", "cam2"}, {"mon2", "cam2"}});
+    stage.play(60, [&](Shot& shot) {
+      const bool stops = shot.destination == "mon2";
+      if (shot.destination != "mon3" && shot.number == (stops ? 15 + old_frames : 12)) shot.show("cam2");
+      if (stops && shot.number >= 11 && shot.number < 15) shot.skip = true;
+    });
+    const Verdict verdict = stage.finish();
+    EXPECT_EQ(verdict.split_salvos, old_frames);
+    EXPECT_THAT(verdict.take_ms.at("small_salvo"),
+                testing::ElementsAre(std::numeric_limits<double>::infinity()));
+  }
+}
+
 TEST(Splits, AStallAfterTheFirstCutLeavesNothingUnproven) {
   Stage stage({.hitless = true});
   stage.fault(Kind::down, {"reg1"}, 9, 20);

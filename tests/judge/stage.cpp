@@ -118,7 +118,8 @@ void Stage::write(std::size_t destination, const Shot& shot) {
   const std::size_t at = kSlots + (destination * kSlotCount + head % kSlotCount) * kSlotBytes;
   const MutableBytes slot(reinterpret_cast<std::uint8_t*>(ring_.data()) + at, kSlotBytes);
   const FrameNumber frame = origin_ + shot.number;
-  put(slot.data(), 0, SlotHeader{head + 1, frame.value, epoch_ns(frame_due(frame, plant_.house_rate, 40ms))});
+  put(slot.data(), 0,
+      SlotHeader{head + 1, frame.value, epoch_ns(frame_due(frame, plant_.house_rate, shot.link_offset))});
   constexpr std::uint32_t kOffsets[] = {128, 2048, 6144};
   for (std::size_t level = 0; level < 3; ++level) {
     put(slot.data(), sizeof(SlotHeader) + level * sizeof(SlotLevel),

@@ -20,7 +20,8 @@ struct Shot {
   std::array<std::int64_t, 3> slip{};  // content from this many frames or samples later
   std::array<Nanos, 3> clock_error{};  // in true capture time
   std::array<Mark, 3> marks{};
-  Nanos written_after_due = -4ms;
+  Nanos written_after_due = -4ms;  // as the plant file has it
+  Nanos link_offset = 40ms;        // that it states
   bool skip = false;
   bool twice = false;
   std::function<void(MutableBytes slot)> damage;

@@ -17,6 +17,19 @@ TEST(Status, LiveOnASourceThatDoesNotPlayIsFalse) {
   }
 }
 
+TEST(Status, AFixedLinkOffsetMayMoveOnlyIfAChangeWasAskedFor) {
+  for (const bool asked : {false, true}) {
+    Stage stage;
+    stage.play(50);
+    if (asked)
+      stage.record("POST", "/api/v1/admin/plant/link-offsets", "{}", 30, 504, R"({"outcome": "unknown"})");
+    stage.record("GET", "/api/v1/destinations", "", 40, 200,
+                 R"([{"name": "mon1", "status": "pending", "link_offset_change": {"to_ms": 90, "frame": )" +
+                     std::to_string(stage.absolute(140)) + "}}]");
+    EXPECT_EQ(stage.finish().violation_counts["mislabelled"], asked ? 0U : 1U);
+  }
+}
+
 TEST(Status, LiveEndsThreeSecondsAfterTheAudioDoes) {
   for (const std::int64_t asked : {155, 165}) {
     Stage stage;

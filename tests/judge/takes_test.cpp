@@ -78,7 +78,8 @@ TEST(Takes, ARejectedTakeFailsAndShowsInThePercentiles) {
   const Verdict verdict = play(stage, {{10, "mon2", "cam2"}});
   EXPECT_THAT(kinds(verdict), IsEmpty());
   EXPECT_EQ(serialize(to_json(verdict)["take_ms"].at("single")),
-            R"({"count":2,"failed":1,"p50":5E1,"p99":null,"max":null,"samples":[5E1,null]})");
+            R"({"count":2,"failed":1,"failed_share":5E-1,"p50_of_rest":5E1,"p99_of_rest":5E1,)"
+            R"("p50":5E1,"p99":null,"max":null,"samples":[5E1,null]})");
 }
 
 // Without an answer since, the registry may have rescheduled the take or ended it. The drill fails either
@@ -187,6 +188,25 @@ TEST(Takes, OneThatIsReplacedLateAtAStarvedOutputFailsTheDrillButIsNotCalledLost
   };
   EXPECT_THAT(judged("mon1"), ElementsAre("replaced_late"));
   EXPECT_THAT(judged("mon2"), ElementsAre("lost_change"));
+}
+
+TEST(Takes, ATakeMayBeReplacedWhileTheRegistryAwaitsAForcedRecovery) {
+  const auto judged = [](bool disks_are_lost, std::optional<std::int64_t> recovered) {
+    Stage stage;
+    for (const ProcessId replica : stage.plant().replicas) {
+      if (disks_are_lost) stage.fault(Kind::disk, {stage.plant().processes[replica].name}, 12, 12);
+    }
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.post("b", 11, "accepted", 200, {{"mon1", "cam3"}});
+    if (recovered)
+      stage.record("POST", "/api/v1/admin/recover?confirm=0", "", *recovered, 200,
+                   R"({"outcome": "accepted"})");
+    return kinds(play(stage, {{200, "mon1", "cam3"}}));
+  };
+  EXPECT_THAT(judged(true, 210), IsEmpty());
+  EXPECT_THAT(judged(true, 50), ElementsAre("lost_change"));
+  EXPECT_THAT(judged(true, std::nullopt), ElementsAre("lost_change"));
+  EXPECT_THAT(judged(false, 210), ElementsAre("lost_change"));
 }
 
 TEST(Takes, ATakeMayBeReplacedWhileASlowDisksLastWriteLasts) {
@@ -371,6 +391,37 @@ TEST(Takes, AnOverriddenTakeExcusesOnePutBackAndNoLaterCut) {
     const Verdict verdict = play(stage, {{30, "mon1", "cam2"}, {100, "mon1", "cam1"}}, audio);
     EXPECT_EQ(verdict.violations.size(), cuts_again ? 1U : 0U);
   }
+}
+
+// As above, but "a" is withdrawn too. Its node gives it the audio on frame 70, and is put back on frame 110.
+TEST(Takes, APutBackMayRestoreAWithdrawnTakeOnlyWhileItsNodeMayStillHoldIt) {
+  struct Case {
+    std::int64_t cancel_answered = 105;
+    std::int64_t named = 70;
+    bool put_back_again = true;
+  };
+  const auto judged = [](Case run) {
+    Stage stage;
+    stage.fault(Kind::partition, {"out"}, 15, 100);
+    stage.post("a", 8, "accepted", 30, kOne);
+    stage.post("b", 10, "accepted", 30, {{.destination = "mon1", .source = "cam3", .level = "audio"}});
+    stage.ask("DELETE", "b", 20, "accepted", 30, {{"mon1", "cam3", "cancelled"}});
+    stage.ask("DELETE", "a", run.cancel_answered, "accepted", 30, {{"mon1", "cam2", "cancelled"}});
+    stage.record("GET", std::string(kListPutBacks), "", 200, 200, R"([{"id": "back-1"}, {"id": "back-2"}])");
+    stage.ask("GET", "back-1", 200, "accepted", run.named, {{"mon1"}});
+    stage.ask("GET", "back-2", 200, "accepted", 110, {{"mon1"}});
+    const auto audio = [](Shot& shot) {
+      if (shot.destination == "mon1" && shot.number == 30) shot.sources[1] = "cam3";
+      if (shot.destination == "mon1" && shot.number == 70) shot.sources[1] = "cam2";
+    };
+    std::vector<CutAt> cuts{{30, "mon1", "cam2"}};
+    if (run.put_back_again) cuts.push_back({110, "mon1", "cam1"});
+    return kinds(play(stage, cuts, audio));
+  };
+  EXPECT_THAT(judged({}), IsEmpty());
+  EXPECT_THAT(judged({.cancel_answered = 50}), testing::Contains("wrong_source"));
+  EXPECT_THAT(judged({.named = 69}), ElementsAre("unnamed_cut"));
+  EXPECT_THAT(judged({.put_back_again = false}), testing::Contains("withdrawn_fired"));
 }
 
 TEST(Takes, ATakeOfWhatACancelledOnePlaysChangesWhatMustBePutBack) {

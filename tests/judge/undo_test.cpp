@@ -48,5 +48,25 @@ TEST(Undo, OfATakeThatNeverPlayedRestoresWhatPlayedMeanwhile) {
   EXPECT_THAT(judged("cam3"), testing::Contains("wrong_undo"));
 }
 
+// "b" is for frame 30, and is cancelled. The take before it is late, and cuts on 60.
+TEST(Undo, OfACancelledTakeKeepsAnEarlierOneThatCutLate) {
+  const auto judged = [](const std::string& shown) {
+    Stage stage({.strict = false});
+    stage.post("a", 10, "accepted", 10, {{.destination = "mon1", .source = "cam3", .rescheduled_to = 60}});
+    stage.post("b", 20, "accepted", 30, {{"mon1", "cam2"}});
+    stage.record("POST", "/api/v1/undo", R"({"id": "u", "salvo": "b"})", 22, 201,
+                 stage.reply("u", "accepted", 70, {{"mon1"}}));
+    stage.cancels_are_sure = true;
+    stage.ask("DELETE", "b", 23, "accepted", 30, {{"mon1", "cam2", "cancelled"}});
+    stage.play(250, [&](Shot& shot) {
+      if (shot.destination == "mon1" && shot.number >= 60) shot.show(shot.number < 70 ? "cam3" : shown);
+    });
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged("cam3"), IsEmpty());
+  EXPECT_THAT(judged("cam2"), testing::Not(IsEmpty()));
+  EXPECT_THAT(judged("split"), testing::Contains("wrong_undo"));
+}
+
 }  // namespace
 }  // namespace fabric::lab

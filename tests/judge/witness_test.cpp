@@ -68,6 +68,7 @@ TEST(Witness, ARecordThatDoesNotFitIsRefused) {
   };
   EXPECT_THROW(hear_changed("/tapes/mon1/runs/0/1"), std::invalid_argument);   // its flaw
   EXPECT_THROW(hear_changed("/tapes/mon1/runs/0/12"), std::invalid_argument);  // its route
+  EXPECT_THROW(hear_changed("/tapes/mon1/runs/0/0"), std::invalid_argument);   // a frame with no offset
   EXPECT_THROW(hear_changed("/exchanges/0/3"), std::invalid_argument);         // who was asked
 
   Judge judge(stage.plant(), {});

@@ -100,5 +100,21 @@ TEST_F(BacklogTest, KeepsOnlyTheEndOfABurst) {
   EXPECT_THAT(missing({1}), ElementsAre(1, 2));
 }
 
+TEST_F(BacklogTest, KeepsOnlySoManyBytesPastTheirUse) {
+  constexpr std::uint16_t kPacketBytes = 1024;
+  constexpr std::uint8_t kPackets = 128;
+  constexpr std::uint32_t kRunsPastUse = Backlog::kMostBytesPastUse / kPacketBytes / kPackets;
+  backlog = Backlog(80ms, 100ms);
+  const auto bytes = std::make_shared<std::vector<std::uint8_t>>(kPacketBytes * kPackets);
+  wire::Run run{.data = bytes->data(), .packet_bytes = kPacketBytes, .count = kPackets};
+  for (std::uint32_t left = 3 * kRunsPastUse; left > 0; --left, run.first = run.end()) {
+    backlog.keep(now += left == 1 ? 90ms : 1us, bytes);
+    backlog.add(stream, run, true);
+  }
+  backlog.expire(now);
+  EXPECT_EQ(backlog.find(stream, {0}).runs.size(), kRunsPastUse + 1);
+  EXPECT_EQ(bytes.use_count() - 1, kRunsPastUse + 1);
+}
+
 }  // namespace
 }  // namespace fabric

@@ -10,9 +10,9 @@ class Gauge : public testing::Test {
   Gauge() { run(3s, 0ms); }
 
   void turn(Nanos late) {
-    gauge.expect_turn(now + 4ms);
-    now += 4ms + late;
-    worst = std::max(worst, gauge.begin_turn(now, share));
+    gauge.expect_turn(now + sleep);
+    now += sleep + late;
+    worst = std::max(worst, gauge.begin_turn(now, share, kernel_share));
   }
 
   void run(Nanos length, Nanos late) {
@@ -28,7 +28,9 @@ class Gauge : public testing::Test {
 
   LocalTime now{1h};
   StrainGauge gauge{now};
+  Nanos sleep = 4ms;
   double share = 0;
+  double kernel_share = 0;
   Strain worst = Strain::none;
 };
 
@@ -41,12 +43,65 @@ TEST_F(Gauge, OnePauseOfAnyLengthSetsOffNothing) {
   EXPECT_EQ(gauge.recurring_stall(), 0ms);
 }
 
+TEST_F(Gauge, ACpuThatTheKernelFillsIsAnOverloadThoughNoTurnIsLate) {
+  kernel_share = 0.8;
+  run(5s, 0ms);
+  EXPECT_EQ(worst, Strain::none);
+  kernel_share = 1;
+  EXPECT_LT(run_until(Strain::overloaded, 0ms), 200ms);
+  EXPECT_LT(run_until(Strain::saturated, 0ms), 1s);
+  kernel_share = 0.5;
+  EXPECT_LT(run_until(Strain::none, 0ms), 3s);
+}
+
+TEST(NewGauge, SeesThatTheKernelLeavesItFewTurnsFromTheStart) {
+  LocalTime now{1h};
+  StrainGauge gauge{now};
+  for (int turn = 0; turn < 8; ++turn) {
+    gauge.expect_turn(now);
+    gauge.begin_turn(now += 250ms, 0, 1);
+  }
+  EXPECT_GE(gauge.strain(), Strain::saturated);
+}
+
+TEST_F(Gauge, AnOverloadOutlastsALullUntilThereIsRoom) {
+  share = 0.8;
+  run(2s, 0ms);  // until that is its usual share
+  run_until(Strain::overloaded, 4ms);
+  run(5s, 0ms);
+  EXPECT_EQ(gauge.strain(), Strain::overloaded);
+  share = 0.55;
+  EXPECT_LT(run_until(Strain::none, 0ms), 1s);
+}
+
+TEST_F(Gauge, CpusAreSaturatedOnlyIfSheddingLeavesThemNoRoom) {
+  share = 0.9;
+  run(3s, 0ms);
+  run_until(Strain::overloaded, 4ms);
+  run(200ms, 0ms);
+  share = 0.75;
+  run(3s, 0ms);
+  EXPECT_EQ(worst, Strain::overloaded);
+  share = 0.9;
+  EXPECT_LT(run_until(Strain::saturated, 0ms), 1500ms);
+  share = 0.8;
+  EXPECT_LT(run_until(Strain::overloaded, 0ms), 2500ms);
+}
+
 TEST_F(Gauge, ABigSalvoEveryTwoSecondsIsNoOverload) {
   for (int salvo = 0; salvo < 20; ++salvo) {
     run(50ms, 5ms);
     run(2s, 0ms);
   }
   EXPECT_EQ(worst, Strain::none);
+}
+
+TEST_F(Gauge, ReadingWhatCameInALongSleepIsNoOverload) {
+  sleep = 15ms;
+  run(10s, 5ms);
+  EXPECT_EQ(worst, Strain::none);
+  sleep = 10ms;
+  EXPECT_LT(run_until(Strain::overloaded, 10ms), 120ms);
 }
 
 TEST_F(Gauge, LongStallsWithPunctualTurnsBetweenAreSlow) {

@@ -1,3 +1,4 @@
+cmake_language(DEFER CALL give_lanes)
 set(check ${PROJECT_SOURCE_DIR}/models/check)
 
 # The model must pass.
@@ -14,7 +15,7 @@ function(model_breaks name assertion)
 endfunction()
 
 if(NOT FABRIC_SANITIZE)
-  foreach(name startup seats salvo hints replace cancel lock take)
+  foreach(name startup seats salvo arming hints replace cancel lock take)
     fabric_model(${name})
   endforeach()
   model_breaks(startup committed TRUST_DISK OLD_WITNESS ONE_DISK)
@@ -22,6 +23,8 @@ if(NOT FABRIC_SANITIZE)
   model_breaks(seats committed NO_JOINT EARLY_END TRUST_DISK)
   model_breaks(seats %4 FINISHES)
   model_breaks(salvo ==cut_on LEADER_PUSHES ALWAYS_TIMELY FIRST_WINS SHORT_LEAD)
+  model_breaks(arming holds ANY_ROUND ALL_GOES_ON)
+  model_breaks(arming later_logged OVERTAKE)
   model_breaks(hints warm==cold TRUST_HINTS WORD_FIRST SLOW_WORD)
   model_breaks(replace on_record&&cancelled SETTLE_ALONE IGNORE_PROPOSALS)
   model_breaks(cancel record TRUST_TIMING ANY_REPORT FORGET_RESTART)

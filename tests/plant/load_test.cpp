@@ -192,13 +192,15 @@ TEST(Load, ReadsOneWholeFileWhileAnotherIsPutInItsPlace) {
   const std::string file = testing::TempDir() + std::to_string(getpid()) + "-replaced";
   const std::array texts{std::string(100, 'a'), std::string(50'000, 'b')};
   std::ofstream(file) << texts[0];
-  const std::jthread writer([&](const std::stop_token& stop) {
+  std::jthread writer([&](const std::stop_token& stop) {
     for (std::size_t i = 0; !stop.stop_requested(); ++i) {
       std::ofstream(file + ".new") << texts[i % 2];
       std::filesystem::rename(file + ".new", file);
     }
   });
   for (int i = 0; i < 20'000; ++i) ASSERT_THAT(texts, testing::Contains(read_text_file(file)));
+  writer = {};
+  std::filesystem::remove(file);
 }
 
 TEST(Names, FoldAlikeInAnyCaseAndHoweverAccentsAreStored) {

@@ -36,17 +36,18 @@ link = [{ a = "r1", b = "{in,out}" }, { a = "r2", b = "{in,r3}", plane = "red" }
 
 TEST(Paths, LosingAReplicaMakesNobodyGoOverItsFlows) {
   const Plant plant = small_plant(R"(source = [{ name = "a" }]
-link = [{ a = "r1", b = "reg" }, { a = "r1", b = "{in,out}" }])");
+link = [{ a = "r1", b = "reg" }, { a = "r1", b = "r2", media = false }, { a = "r1", b = "{in,out}" }])");
   Paths paths(plant);
-  paths.set_deviation(0, 5ms);
-  paths.set_spared(1, 5ms);
-  paths.set_link_up(0, false);
+  for (const LinkId link : {0, 1}) {
+    paths.set_figures(2 * std::size_t{link}, {.deviation = 5ms});
+    paths.set_link_up(link, false);
+  }
   paths.set_lean(plant.replicas.front(), {.outputs_early = 5ms});
   EXPECT_EQ(paths.version(), 0);
-  EXPECT_EQ(paths.control_version(), 4);
-  paths.set_link_up(1, false);
-  EXPECT_EQ(paths.version(), 1);
   EXPECT_EQ(paths.control_version(), 5);
+  paths.set_link_up(2, false);
+  EXPECT_EQ(paths.version(), 1);
+  EXPECT_EQ(paths.control_version(), 6);
 }
 
 TEST(Paths, KeepOffASlowRouterUnlessThereIsNoChoiceOrOthersAreSlowToo) {

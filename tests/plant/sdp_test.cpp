@@ -109,7 +109,7 @@ TEST(Sdp, AFilterForAnotherGroupOrFamilyBarsNobody) {
 }
 
 TEST(Sdp, RefusalsNameTheCause) {
-  const std::pair<Change, std::string> cases[] = {{{"raw", "jxsv"}, "the encoding jxsv is not supported"},
+  const std::pair<Change, std::string> cases[] = {{{"raw", "H265"}, "the encoding H265 is not supported"},
                                                   {{"YCbCr-4:2:2", "RGB"}, "sampling RGB is not supported"},
                                                   {{"depth=10", "depth=12"}, "depth 12 is not supported"},
                                                   {{"width=64; ", ""}, "fmtp has no width"},
@@ -145,14 +145,14 @@ TEST(Sdp, WhatIsWrittenReadsBack) {
 }
 
 // Other vendors' files cannot be kept here, so the folder is named from outside.
-TEST(Sdp, SamplesParseAndOnlyCompressedVideoIsRefused) {
+TEST(Sdp, SamplesParse) {
   const char* named = std::getenv("FABRIC_SDP_SAMPLES");
   const char* folder = named != nullptr ? named : FABRIC_SOURCE_DIR "/../shared/data/sdp";
   if (!std::filesystem::exists(folder)) GTEST_SKIP() << "FABRIC_SDP_SAMPLES names no folder";
   for (const auto& file : std::filesystem::directory_iterator(folder)) {
     if (file.path().extension() != ".sdp") continue;
     EXPECT_THAT(meaning(read_text_file(file)),
-                testing::ContainsRegex("-bit$|-channel$|frames/s$|^the encoding (H264|jxsv)"))
+                testing::ContainsRegex("-bit$|-channel$|frames/s$|JPEG XS up to 116 Mbit/s$|H.264$"))
         << file;
   }
 }

@@ -1,1 +1,1 @@
-fabric_test(sim fabric_sim fabric_roles)
+fabric_test(sim fabric_sim fabric_roles fabric_console)

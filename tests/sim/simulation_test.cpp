@@ -64,6 +64,49 @@ TEST(Simulation, UrgentTrafficAndControlWakeTheReceiver) {
   EXPECT_THAT(world.log, testing::ElementsAre(entry("trunk", 1ms, 1100us), entry("control", 2ms, 2100us)));
 }
 
+// What "in" sends on its first link, and to "reg", 1 ms into a stall of 50 ms.
+Probe::Log heard_in_a_stall_of(const std::vector<ProcessId>& host) {
+  World world;
+  world.begin({host, HostStalls{{host}, Pauses{0ns, 50ms, 50ms}}, kStart + 50ms});
+  world.run_until(kStart + 1ms);
+  world.io("in").send_clock(0, kBytes, 0);
+  world.io("in").send_control(id_of("reg"), "hello");
+  world.run_until(kStart + 49ms);
+  EXPECT_THAT(world.log, testing::IsEmpty());
+  world.run_until(kStart + 1s);
+  return world.log;
+}
+
+TEST(Simulation, AHostsNetworkStallsWithIt) {
+  using testing::UnorderedElementsAre;
+  const ProcessId router = two_ways().processes[id_of("in")].ports[0].peer;
+  EXPECT_THAT(heard_in_a_stall_of({router, id_of("reg")}),
+              UnorderedElementsAre(entry("clock", 50ms, 51ms), entry("control", 50ms, 51ms)));
+  EXPECT_THAT(heard_in_a_stall_of({id_of("in")}),
+              UnorderedElementsAre(entry("clock", 51ms, 52ms), entry("control", 52ms, 53ms)));
+  EXPECT_THAT(heard_in_a_stall_of({id_of("in"), router, id_of("reg")}),
+              UnorderedElementsAre(entry("clock", 2ms, 3ms), entry("control", 50ms, 51ms)));
+}
+
+// How many reads it takes to receive a batch of four datagrams.
+std::size_t reads_across(Wan wan) {
+  World world;
+  wan.sides.assign(two_ways().processes.size(), 0);
+  wan.sides[id_of("in")] = 1;
+  world.begin({{}, wan, kStart + 1s});
+  world.io("in").send_trunk(0, Lane::live, {kBytes, kBytes.size() / 4});
+  world.run_until(kStart + 1s);
+  return world.log.size();
+}
+
+TEST(Simulation, AWanSplitsABatchOnlyIfItsDatagramsMayFareDifferently) {
+  EXPECT_EQ(reads_across({.delay = 30ms}), 1U);
+  EXPECT_EQ(reads_across({.loss = 0.0001, .burst = 5ms, .reroute_every = 600s, .reroute = 5ms}), 1U);
+  EXPECT_EQ(reads_across({.loss = 0.0001}), 4U);
+  EXPECT_EQ(reads_across({.jitter = 1ms}), 4U);
+  EXPECT_EQ(reads_across({.bits_per_s = 1e9}), 4U);
+}
+
 TEST(Simulation, ClockStampsHaveTheMeasuredNoise) {
   World world;
   std::vector<Nanos> noise;

@@ -156,21 +156,28 @@ TEST(Slots, ANarrowLinkHasItsSourcesSendInParts) {
   EXPECT_EQ(narrow.in_a_second("wall", "frames_marked"), 0U);
 }
 
+bool goes_down(TwoSites& plant, const char* node, Nanos silence) {
+  const std::uint64_t before = plant["remote"].station().paths().version();
+  plant.pause(node, true);
+  plant.wait(silence);
+  plant.pause(node, false);
+  plant.wait(1s);
+  return plant["remote"].station().paths().version() != before;
+}
+
 TEST(Links, ANeighbourThatKeepsFallingSilentIsGivenLonger) {
   TwoSites plant("60ms");
-  const auto goes_down = [&] {
-    const std::uint64_t before = plant["remote"].station().paths().version();
-    plant.pause("wall", true);
-    plant.wait(250ms);
-    plant.pause("wall", false);
-    plant.wait(1s);
-    return plant["remote"].station().paths().version() != before;
-  };
-  EXPECT_TRUE(goes_down());
-  goes_down();
-  EXPECT_FALSE(goes_down());
+  EXPECT_TRUE(goes_down(plant, "studio", 250ms));
+  goes_down(plant, "studio", 250ms);
+  EXPECT_FALSE(goes_down(plant, "studio", 250ms));
   plant.wait(11s);
-  EXPECT_TRUE(goes_down());
+  EXPECT_TRUE(goes_down(plant, "studio", 250ms));
+}
+
+TEST(Links, TheOnlyLinkOfANodeThatOnlyOutputsIsGivenLongerFromTheStart) {
+  TwoSites plant("60ms");
+  EXPECT_FALSE(goes_down(plant, "wall", 500ms));
+  EXPECT_TRUE(goes_down(plant, "wall", 730ms));
 }
 
 }  // namespace

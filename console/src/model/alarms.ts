@@ -58,6 +58,10 @@ export function outputAlarms(plant: Plant, rows: readonly Row[], others: readonl
   return alarms.all;
 }
 
+export function overbookingAlarms(links: string[] = []): Alarm[] {
+  return links.length > 0 ? [{ severity: "fault", title: "Link overbooked", subjects: links }] : [];
+}
+
 export function networkAlarms(plant: Plant, network: Network): Alarm[] {
   const alarms = new Alarms();
   if (!network.surveyed) return [];

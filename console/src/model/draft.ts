@@ -34,7 +34,7 @@ export function redraft(
   plant: Plant,
   before: Draft | undefined,
   { name: destination, levels }: Destination,
-  { source, off, pick }: Pick<Draft, "off" | "pick"> & { source: string | null },
+  { source, channels, off, pick }: Pick<Draft, "off" | "pick"> & { source: string | null; channels: string },
 ): Draft {
   const isOn = (level: string) => !off.includes(level);
   const kept = before && partOf(plant, { ...before, levels }, (level) => !isOn(level));
@@ -42,6 +42,15 @@ export function redraft(
   const picked =
     partOf(plant, { whole: { destination, source }, levels }, isOn) ??
     Object.fromEntries(levels.filter(isOn).map((level) => [level, source]));
+  const sound = levels.filter((level) => isOn(level) && level.startsWith("audio"));
+  const mapped =
+    source !== null && channels !== "" ? sound.map((level) => [level, `${source}@${channels}`] as const) : [];
   const earlier = Object.fromEntries(off.map((level) => [level, before && pickOf(before, level)]));
-  return { whole: { ...kept, ...picked, destination }, levels, off, pick, earlier };
+  return {
+    whole: { ...kept, ...picked, ...Object.fromEntries(mapped), destination },
+    levels,
+    off,
+    pick,
+    earlier,
+  };
 }

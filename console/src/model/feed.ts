@@ -45,7 +45,9 @@ export class Feed {
 
   async refresh(): Promise<boolean> {
     const asked = steady();
-    const answer = await this.replicas.ask<StateReply>("/console/state", { timeout: 1200 });
+    const base = this.snapshot;
+    const path = `/console/state?since=${base?.reply.version ?? ""}`;
+    const answer = await this.replicas.ask<StateReply>(path, { timeout: 1200 });
     this.outdated ||= answer?.status === 401;
     if (answer?.status !== 200) return false;
     const reply = answer.body;
@@ -57,7 +59,7 @@ export class Feed {
     // During an election, the last confirmed snapshot says more for as long as its evidence lasts.
     const better = reply.confirmed || this.state !== "confirmed";
     if (better && asked > (this.snapshot?.asked ?? 0)) {
-      this.snapshot = new Snapshot(this.catalog.plant, reply, asked);
+      this.snapshot = new Snapshot(this.catalog.plant, reply, asked, base);
       this.snapshot.judge(steady());
       this.replicas.plantTime = () => this.reckonedTime; // the feed before a change to the plant serves until now
       changed();

@@ -7,6 +7,7 @@ export interface Level {
   mark: string;
   width?: number;
   height?: number;
+  codec?: string; // of a compressed picture; empty if the frame has none
   peaks?: number[];
   data?: number[];
 }
@@ -19,6 +20,7 @@ export interface Glimpse {
 }
 
 const PERIOD_MS = 40;
+const CODED_ONE_IN = 8; // compressed frames cannot be thinned, so they are fetched less often
 
 function* records(buffer: ArrayBuffer): Generator<Glimpse> {
   const words = new DataView(buffer);
@@ -37,9 +39,10 @@ export function watchOutputs(
   show: (glimpses: Glimpse[]) => void,
 ): () => void {
   const watch = new AbortController();
+  let fetches = 0;
   const fetchLatest = () =>
     replicas
-      .send(`/console/outputs?destinations=${ids}`)
+      .send(`/console/outputs?destinations=${ids}&coded=${String(fetches++ % CODED_ONE_IN === 0)}`)
       .then(async (response) => (response.ok ? [...records(await response.arrayBuffer())] : undefined))
       .catch(() => undefined);
   const run = async (stopped: () => boolean) => {

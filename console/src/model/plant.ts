@@ -105,14 +105,26 @@ export const linkName = (plant: Plant, link: Link): string =>
 export const levelLetter = (level: string): string =>
   level.charAt(0).toUpperCase() + level.replace(/^\D+/, "");
 
+// A route's number for a flow has its channels above these bits: see src/base/io/channels.h.
+const FLOW_BITS = 19;
+
+export const wholeFlow = (flow: number): number => flow % 2 ** FLOW_BITS;
+
+/** "@3-4", or nothing if the route names no channels. */
+function channelsSuffix(flow: number): string {
+  const code = flow >> FLOW_BITS;
+  if (code <= 0) return "";
+  return `@${[...new Set([64 - (code >> 6), (code % 64) + 1])].join("-")}`;
+}
+
 export function sourceOf(plant: Plant, flow: number): Source | undefined {
-  const known = plant.flows[flow];
+  const known = plant.flows[wholeFlow(flow)];
   return known && at(plant.sources, known.source);
 }
 
 /** "cam1" if every level has the same source, and otherwise "VD cam1 · A cam2". */
 export function routeText(plant: Plant, destination: Destination, flows: readonly number[]): string {
-  const names = flows.map((flow) => sourceOf(plant, flow)?.name ?? "—");
+  const names = flows.map((flow) => (sourceOf(plant, flow)?.name ?? "—") + channelsSuffix(flow));
   const sources = [...new Set(names)];
   if (sources.length === 1) return at(names, 0);
   const letters = (source: string) =>

@@ -37,6 +37,7 @@ export class Preset {
   selected = new Set<Destination>();
   selectionUsed = false; // by a take or a save
   readonly heldBack = new Set<string>(); // levels that a breakaway leaves as they are
+  channels = ""; // of the next source's sound, such as "3-4"
   routes = new Map<string, Route>(); // the drafts, without the levels that are off
   verdict?: Verdict; // on these routes
   editing?: Named; // the named salvo that they came from
@@ -72,14 +73,20 @@ export class Preset {
     this.show();
   }
 
+  chooseChannels(channels: string): void {
+    this.channels = channels.trim();
+    changed();
+  }
+
   /** Presets the source on the chosen levels of the selected destinations. False if there are none. */
   assign(source: string | null): boolean {
     const off = [...this.heldBack];
     const reached = [...this.selected].filter(({ levels }) => levels.some((level) => !off.includes(level)));
     if (reached.length === 0) return false;
-    const choice = { source, off, pick: ++this.picks };
+    const choice = { source, channels: this.channels, off, pick: ++this.picks };
     for (const each of reached)
       this.drafts.set(each.name, redraft(this.plant, this.drafts.get(each.name), each, choice));
+    this.channels = ""; // or they would be taken, unnoticed, from every source after this one
     this.cue.revoke();
     this.show();
     return true;

@@ -1,6 +1,7 @@
 // The registry's locks and recent salvos, and this page's changes to them.
 import { cancelSalvo } from "./cancel";
 import { changed } from "./changes";
+import type { Gateway } from "./gateways";
 import { Poll } from "./poll";
 import type { Replicas } from "./replicas";
 import {
@@ -31,6 +32,7 @@ export class Records {
   sent: Sent[] = []; // the latest first
   shown?: string; // the id that the salvo view shows
   readonly cancelledHere = new Set<string>();
+  readonly gateways: Poll<Gateway[]>;
   private delivery: Promise<unknown> = Promise.resolve(); // of the last change
   private readonly locks: Poll<Lock[]>;
   private readonly recent: Poll<Summary[]>;
@@ -38,6 +40,7 @@ export class Records {
   private readonly lockIndex = new WeakMap<Lock[], Map<string, Lock>>();
 
   constructor(private readonly replicas: Replicas) {
+    this.gateways = new Poll(replicas, apiPath("gateways"));
     this.locks = new Poll(replicas, apiPath("locks"));
     this.recent = new Poll(replicas, `${apiPath("history")}?limit=${KEPT}`);
     this.waiting = new Poll(replicas, `${apiPath("history")}?limit=${MOST_LISTED}&waiting=true`);
@@ -45,7 +48,7 @@ export class Records {
 
   /** Until the returned function is called. */
   start(): () => void {
-    const stops = [this.locks.start(1000), this.recent.start(1000), this.waiting.start(1000)];
+    const stops = [this.locks, this.recent, this.waiting, this.gateways].map((poll) => poll.start(1000));
     return () => stops.forEach((stop) => stop());
   }
 

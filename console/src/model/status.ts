@@ -40,15 +40,20 @@ export interface ThirdParty {
 
 export interface StateReply {
   catalog: string;
+  version: string; // asked with this, the same replica sends only what has changed
   replica: number;
   confirmed: boolean;
   revision: number;
   time: string;
   leader: number[];
   ages_ms: number[];
-  sources: number[];
-  destinations: [number, number, number, number, number, number[], number[]?][];
+  sources?: number[]; // unless none has changed
+  ids?: number[]; // of the destinations that follow, unless all do
+  destinations: [number, number, number, number, number, number[], number[]?, number?][];
   lost_frames?: Partial<Record<number, number>>; // by destination
+  tally?: Partial<Record<number, "red" | "green" | "amber">>; // by source
+  tally_remembered?: Partial<Record<number, true>>; // from before every replica restarted
+  overbooked?: string[]; // an alarm for each such link
   third_parties: ThirdParty[];
   texts: string[];
 }
@@ -56,6 +61,7 @@ export interface StateReply {
 export class Snapshot {
   readonly time: number;
   private readonly said: Row[];
+  private readonly sources: number[];
   private fresh: boolean[] = [];
   rows: Row[] = [];
 
@@ -64,22 +70,28 @@ export class Snapshot {
     private readonly plant: Plant,
     readonly reply: StateReply,
     readonly asked: number,
+    base?: Snapshot,
   ) {
     const text = (index: number) => at(reply.texts, index);
     this.time = plantTime(reply.time);
-    this.said = reply.destinations.map(
-      ([status, alignment, protection, reason, alarm, wanted, active], id) => ({
-        status: text(status) as Status,
-        alignment: text(alignment),
-        protection: text(protection),
-        reason: text(reason),
-        alarm: text(alarm),
-        lost: reply.lost_frames?.[id] ?? 0,
-        wanted,
-        active: active ?? wanted,
-      }),
+    this.sources = reply.sources ?? base?.sources ?? [];
+    this.said = reply.ids && base ? base.said.slice() : [];
+    reply.destinations.forEach(
+      ([status, alignment, protection, reason, alarm, wanted, active, within], place) => {
+        const id = reply.ids?.[place] ?? place;
+        if (!(id in plant.destinations)) return;
+        this.said[id] = {
+          status: text(status) as Status,
+          alignment: within === undefined ? text(alignment) : `≤ ${within} µs`,
+          protection: text(protection),
+          reason: text(reason),
+          alarm: text(alarm),
+          lost: reply.lost_frames?.[id] ?? 0,
+          wanted,
+          active: active ?? wanted,
+        };
+      },
     );
-    this.said.forEach((_, id) => id in plant.destinations || Reflect.deleteProperty(this.said, id));
   }
 
   /** Takes back whatever has outlived its evidence. `rows` is a new array only if something has. */
@@ -107,7 +119,7 @@ export class Snapshot {
     const heard = at(this.plant.sources, source).flows.every(
       (flow) => this.fresh[at(this.plant.flows, flow).node],
     );
-    return heard ? (at(this.reply.texts, at(this.reply.sources, source)) as Presence) : "unknown";
+    return heard ? (at(this.reply.texts, at(this.sources, source)) as Presence) : "unknown";
   }
 
   private expiry(process: number): number {

@@ -3,6 +3,7 @@ import { useEffect, useLayoutEffect, useRef, useState } from "react";
 import { readTimecode, toImage, watchOutputs, type Glimpse } from "../model/outputs";
 import { at, levelLetter, type Destination } from "../model/plant";
 import { steady } from "../model/time";
+import { CodedPicture } from "./CodedPicture";
 import { classes, useSession } from "./hooks";
 import { Shape } from "./Shape";
 
@@ -31,11 +32,14 @@ function merge(known: Map<number, Sighting>, glimpses: Glimpse[]): Map<number, S
 
 function Picture({ glimpse }: { glimpse: Glimpse }): React.JSX.Element {
   const canvas = useRef<HTMLCanvasElement>(null);
-  const { width, height } = glimpse.levels[0] ?? {};
+  const { width, height, codec, source } = glimpse.levels[0] ?? {};
   useLayoutEffect(() => {
     if (width && height)
       canvas.current?.getContext("2d")?.putImageData(toImage(glimpse.picture, width, height), 0, 0);
   }, [glimpse, width, height]);
+  if (codec === "") return <p className="slate">No picture</p>;
+  // The key keeps one source's picture from staying under the next one's name.
+  if (codec) return <CodedPicture key={source} codec={codec} frame={glimpse.picture} />;
   return width ? (
     <canvas ref={canvas} width={width} height={height} />
   ) : (
@@ -73,7 +77,7 @@ function Monitor({
   destination: Destination;
   sighting?: Sighting;
 }): React.JSX.Element {
-  const { plant, rows, preset } = useSession();
+  const { plant, rows, preset, feed } = useSession();
   const glimpse = sighting && steady() - sighting.since < FROZEN_MS ? sighting.glimpse : undefined;
   const levels =
     glimpse?.levels.map((level, index) => ({ ...level, name: at(destination.levels, index) })) ?? [];
@@ -82,10 +86,15 @@ function Monitor({
   const names = new Set(routed.map((level) => plant.sources[level.source]?.name));
   const data = levels.find((level) => level.data)?.data;
   const cut = sighting && steady() - sighting.cutAt < CUT_SHOWN_MS;
+  const lamps = feed.state === "lost" ? undefined : feed.snapshot?.reply.tally;
+  const tally = levels[0] && lamps?.[levels[0].source];
+  const remembered = levels[0] && feed.snapshot?.reply.tally_remembered?.[levels[0].source];
   return (
     <figure
       className={classes("monitor", cut && "cut", preset.selected.has(destination) && "selected")}
       data-name={destination.name}
+      data-tally={tally}
+      data-tally-remembered={remembered}
       onClick={() => preset.select([destination])}
     >
       <div className="screen">

@@ -7,6 +7,7 @@ import {
   NO_FLOW,
   processName,
   sourceOf,
+  wholeFlow,
   present,
   type Destination,
   type Plant,
@@ -23,7 +24,8 @@ type Path = { flow: number } & Record<(typeof PLANES)[number], number[]>;
 
 function usePaths(destination?: Destination): Path[] {
   const { rows } = useSession();
-  const flows = destination && rows[destination.id]?.active.filter((flow) => flow !== NO_FLOW).join();
+  const routed = destination && rows[destination.id]?.active.filter((flow) => flow !== NO_FLOW);
+  const flows = routed && [...new Set(routed.map(wholeFlow))].join();
   const path = destination && flows ? `/console/paths?destination=${destination.id}&flows=${flows}` : "";
   return usePoll<Path[]>(path, 700).current ?? [];
 }

@@ -104,6 +104,14 @@ function Levels(): React.JSX.Element {
           {level}
         </button>
       ))}
+      <input
+        aria-label="Channels"
+        placeholder="Channels"
+        title="Of the next source that you pick, such as 3-4"
+        size={7}
+        value={preset.channels}
+        onChange={(event) => preset.chooseChannels(event.target.value)}
+      />
       {preset.heldBack.size > 0 && <em>Breakaway</em>}
     </div>
   );

@@ -13,6 +13,7 @@ import { Headings } from "../parts/Headings";
 import { classes, useKeys, useSession } from "../parts/hooks";
 import { Padlock } from "../parts/Locks";
 import { Badge, Shape } from "../parts/Shape";
+import { Gateways } from "./Gateways";
 import { Overview } from "./Overview";
 import { Why } from "./Why";
 
@@ -104,6 +105,7 @@ function Alarms({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
         ))}
         {alarms.length === 0 && <p className="empty">No alarms.</p>}
       </ul>
+      <Gateways />
       {selected && <Why destination={selected} />}
       <footer className="legend">
         {STATUSES.map((status) => (

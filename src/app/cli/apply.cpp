@@ -18,6 +18,7 @@ using Steady = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kAskAgainAfter{100};
 constexpr std::chrono::seconds kTimeToSettle{2};
+constexpr const char* kEditionPath = "/api/v1/plant/edition?brief=true";
 constexpr std::size_t kMostShown = 40;
 
 void print_changes(const json::value& answer) {
@@ -28,6 +29,14 @@ void print_changes(const json::value& answer) {
   if (!rows.empty()) print_table(rows);
   if (changes.size() > kMostShown)
     std::cout << "and " << changes.size() - kMostShown << " more; --json lists them all\n";
+  const json::array& offsets = answer.at("link_offsets").as_array();
+  for (const json::value& row : std::span(offsets).first(std::min(offsets.size(), kMostShown))) {
+    const json::value& change = row.at("link_offset_change");
+    std::cout << printable(fmt::format("{}: from {:g} ms to {:g} ms, over frames {} to {}\n",
+                                       text_of(row, "name"), change.at("from_ms").to_number<double>(),
+                                       change.at("to_ms").to_number<double>(), text_of(change, "frame"),
+                                       text_of(change, "settled_frame")));
+  }
   if (const auto count = answer.at("unprotected").as_int64(); count > 0)
     std::cout << "This leaves " << counted(count, "destination") << " on one plane only.\n";
   for (const json::value& warning : answer.at("warnings").as_array())
@@ -43,23 +52,14 @@ void keep_changes(const json::value& rehearsed, json::object& answer) {
   for (const char* key : {"changes", "warnings", "unprotected"}) answer[key] = rehearsed.at(key);
 }
 
-struct Apply {
-  void declare(CLI::App& app) {
-    app.add_option("plant", file, "The edited plant file")->required();
-    app.add_flag("--dry-run", options.dry_run, "Only say what would change, and whether it would do harm");
-    app.add_flag("--force", options.force,
-                 "Remove destinations that are routed, and sources that IS-05 sends");
-    app.add_flag("--no-wait", no_wait, "Do not wait for the processes to take it up");
-    declare_edit_options(app, options);
-  }
-
-  Exit run() const {
-    const json::object order = read_order();
+// Asks for a new edition, and waits until the plant runs it.
+struct PlantChange {
+  Exit make(const json::object& order) const {
     Replicas replicas(options.client);
     Answer answer = rehearse(replicas, order);
     if (!options.dry_run) {
       const json::value rehearsed =
-          std::exchange(answer, ask_change(replicas, "POST", api::kPlantFilePath, order, options)).body;
+          std::exchange(answer, ask_change(replicas, "POST", path, order, options)).body;
       keep_changes(rehearsed, answer.body.as_object());
     }
     const bool accepted = text_of(answer.body, "outcome") == "accepted";
@@ -71,6 +71,7 @@ struct Apply {
     if (accepted && !options.dry_run && !no_wait) try {
         behind = await_processes(replicas, answer.body.at("edition").as_int64());
         answer.body.as_object()["behind"] = behind;
+        await_offsets(replicas, answer.body);
       } catch (const std::exception& error) {
         unseen = error.what();
       }
@@ -81,19 +82,12 @@ struct Apply {
     return !accepted ? Exit::rejected : behind.empty() && unseen.empty() ? Exit::ok : Exit::unhealthy;
   }
 
-  json::object read_order() const {
-    const PlantText text = load_plant(file).edition.text;
-    return {{"file_name", std::filesystem::path(file).filename().string()},
-            {"toml", text.toml},
-            {"files", api::files_of(text)}};
-  }
-
   // A source that was taken off a moment ago is in use until the cut has been reported.
   Answer rehearse(Replicas& replicas, const json::object& order) const {
     FireOptions trial = options;
     trial.dry_run = true;
     for (const auto deadline = Steady::now() + kTimeToSettle;; std::this_thread::sleep_for(kAskAgainAfter)) {
-      Answer answer = ask_change(replicas, "POST", api::kPlantFilePath, order, trial);
+      Answer answer = ask_change(replicas, "POST", path, order, trial);
       if (!answer.body.as_object().contains("settling") || Steady::now() > deadline) return answer;
     }
   }
@@ -101,13 +95,28 @@ struct Apply {
   // Returns those that have not taken the edition up in time.
   json::array await_processes(Replicas& replicas, std::int64_t edition) const {
     const auto deadline = Steady::now() + std::chrono::duration<double>(options.client.timeout_s);
+    const auto began = Steady::now();
     for (bool first = true;; first = false) {
-      json::value now = replicas.ask("GET", "/api/v1/plant/edition").body;
+      json::value now = replicas.ask("GET", kEditionPath).body;
       const json::array& behind = now.at("behind").as_array();
       const bool current = now.at("edition").as_int64() >= edition;
       if (current && (behind.empty() || Steady::now() > deadline)) return behind;
       if (Steady::now() > deadline) throw std::runtime_error("the replica that answers has not");
       if (first && !options.client.json) std::cerr << "Waiting for every process to take it up...\n";
+      std::this_thread::sleep_for(
+          std::clamp<Steady::duration>((Steady::now() - began) / 10, 5ms, kAskAgainAfter));
+    }
+  }
+
+  // A take that needs a longer link offset cannot play until that is in force. An answer with no changes
+  // may be to a repeat, while the offsets still move.
+  void await_offsets(Replicas& replicas, const json::value& answer) const {
+    const auto retimes = [](const json::value& change) { return change.at("change") == "retime"; };
+    const json::array& changes = answer.at("changes").as_array();
+    if (!changes.empty() && std::ranges::none_of(changes, retimes)) return;
+    for (bool first = true; replicas.ask("GET", kEditionPath).body.at("link_offsets_moving") != 0;
+         first = false) {
+      if (first && !options.client.json) std::cerr << "Waiting for the link offsets to settle...\n";
       std::this_thread::sleep_for(kAskAgainAfter);
     }
   }
@@ -133,9 +142,52 @@ struct Apply {
     }
   }
 
-  std::string file;
+  const char* path;
   FireOptions options;
   bool no_wait = false;
+};
+
+struct Apply : PlantChange {
+  Apply() : PlantChange{api::kPlantFilePath} {}
+
+  void declare(CLI::App& app) {
+    app.add_option("plant", file, "The edited plant file")->required();
+    app.add_flag("--dry-run", options.dry_run, "Only say what would change, and whether it would do harm");
+    app.add_flag("--force", options.force,
+                 "Remove destinations that are routed, and sources that IS-05 sends");
+    app.add_flag("--no-wait", no_wait, "Do not wait for the processes to take it up");
+    declare_edit_options(app, options);
+  }
+
+  Exit run() const {
+    const PlantText text = load_plant(file).edition.text;
+    return make({{"file_name", std::filesystem::path(file).filename().string()},
+                 {"toml", text.toml},
+                 {"files", api::files_of(text)}});
+  }
+
+  std::string file;
+};
+
+struct Offset : PlantChange {
+  Offset() : PlantChange{api::kLinkOffsetsPath} {}
+
+  void declare(CLI::App& app) {
+    app.add_option("offset", offset, "The new link offset, such as 80ms")->required();
+    app.add_option("destination", destinations, "The destinations")->required();
+    app.add_flag("--dry-run", options.dry_run, "Only say whether it would do harm");
+    app.add_flag("--no-wait", no_wait, "Do not wait until it is in force");
+    declare_edit_options(app, options);
+  }
+
+  Exit run() const {
+    json::object offsets;
+    for (const std::string& name : destinations) offsets[name] = offset;
+    return make({{"link_offsets", offsets}});
+  }
+
+  std::string offset;
+  std::vector<std::string> destinations;
 };
 
 }  // namespace
@@ -144,6 +196,8 @@ void add_apply(Commands& commands) {
   commands.add<Apply>("apply", "Make a running plant follow its edited plant file",
                       "  fabric apply studio.toml --dry-run --dir run\n"
                       "  fabric apply studio.toml --dir run");
+  commands.add<Offset>("offset", "Change destinations' link offset on air",
+                       "  fabric offset 80ms mon1 mon2 --dir run");
 }
 
 }  // namespace fabric::cli

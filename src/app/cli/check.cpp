@@ -1,8 +1,14 @@
+#include <fmt/format.h>
+
 #include <iostream>
 
 #include "app/cli/command.h"
 #include "app/cli/print.h"
+#include "clock/expected_leans.h"
+#include "host/runtime/layout.h"
+#include "plant/describe.h"
 #include "plant/load.h"
+#include "plant/offset_need.h"
 #include "registry/admission/check_plant.h"
 
 namespace fabric::cli {
@@ -24,6 +30,49 @@ std::string_view severity(const Finding& finding) {
   return kSeverities[static_cast<int>(severity_of(finding))];
 }
 
+// Destinations whose reaches need the same link offset, and that have the same.
+struct Advice {
+  OffsetNeed need;
+  std::vector<const Destination*> destinations;
+};
+
+std::vector<Advice> advise(const Plant& plant) {
+  OffsetNeeds needs(plant, with_stated_loss(plant, clock::paths_with_expected_leans(plant)));
+  std::map<std::pair<Nanos, Nanos>, std::size_t> places;
+  std::vector<Advice> all;
+  for (const Destination& destination : plant.destinations) {
+    const OffsetNeed need = needs.of_reach(destination);
+    if (need.link_offset == 0ns) continue;
+    const auto [place, is_new] =
+        places.try_emplace({need.link_offset, destination.stated_offset}, all.size());
+    if (is_new) all.push_back({need});
+    all[place->second].destinations.push_back(&destination);
+  }
+  return all;
+}
+
+boost::json::array advice_as_json(const Plant& plant) {
+  boost::json::array listed;
+  for (const auto& [need, destinations] : advise(plant)) {
+    boost::json::array names;
+    for (const Destination* destination : destinations) names.emplace_back(destination->name);
+    listed.push_back(
+        {{"needed_ms", need.link_offset / 1ms}, {"reason", describe(plant, need)}, {"destinations", names}});
+  }
+  return listed;
+}
+
+void print_advice(const Plant& plant) {
+  for (const auto& [need, destinations] : advise(plant)) {
+    const Destination& first = *destinations.front();
+    std::cout << printable(
+        fmt::format("link offset: \"{}\"{} has {}, and needs {} to play any source: {}\n", first.name,
+                    destinations.size() > 1 ? fmt::format(", like {} more,", destinations.size() - 1) : "",
+                    first.has_auto_offset() ? "\"auto\"" : describe_ms(first.link_offset),
+                    describe_ms(need.link_offset), describe(plant, need)));
+  }
+}
+
 void print_as_json(const Plant& plant, const std::vector<Finding>& findings) {
   boost::json::array listed;
   for (const Finding& finding : findings) {
@@ -36,12 +85,14 @@ void print_as_json(const Plant& plant, const std::vector<Finding>& findings) {
               {"links", plant.links.size()},
               {"sources", plant.sources.size()},
               {"destinations", plant.destinations.size()},
+              {"link_offsets", advice_as_json(plant)},
               {"findings", listed}});
 }
 
 void print_as_text(const Plant& plant, const std::vector<Finding>& findings) {
   for (const Finding& finding : findings)
     std::cout << severity(finding) << ": " << printable(finding.message) << '\n';
+  print_advice(plant);
   std::cout << printable(plant.name) << ": " << plant.processes.size() << " processes, "
             << counted(plant.links.size(), "link") << ", " << counted(plant.sources.size(), "source") << ", "
             << counted(plant.destinations.size(), "destination") << "; "
@@ -57,6 +108,7 @@ struct Check {
 
   Exit run() const {
     const Plant plant = load_plant(file);
+    runtime::PortLayout::check_stated(plant);
     const std::vector<Finding> findings = check_plant(plant);
     (json ? print_as_json : print_as_text)(plant, findings);
     const Severity failing = strict ? Severity::warning : Severity::error;

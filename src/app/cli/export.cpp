@@ -6,6 +6,7 @@
 #include "app/cli/options.h"
 #include "app/cli/print.h"
 #include "control/salvo.h"
+#include "plant/channel_map.h"
 #include "registry/evidence/standing.h"
 #include "web/http/server.h"
 #include "web/sheet/sheet.h"
@@ -28,7 +29,9 @@ std::set<std::string> spares_among(const json::array& inputs) {
 std::string why_left_out(const json::value* levels, const std::set<std::string>& spares) {
   if (levels == nullptr) return "no route could give it what it has now";
   for (const auto& [level, source] : levels->as_object()) {
-    if (source.is_string() && spares.contains(std::string(source.get_string())))
+    if (!source.is_string()) continue;
+    std::string_view name = source.get_string();
+    if (spares.contains(std::string(name)) || (strip_channels(name) && spares.contains(std::string(name))))
       return fmt::format("it plays {}, a spare input that may have another stream by then",
                          std::string_view(source.get_string()));
   }

@@ -3,6 +3,7 @@
 
 #include "app/cli/files.h"
 #include "app/cli/options.h"
+#include "app/cli/print.h"
 #include "plant/text.h"
 #include "web/api/json_text.h"
 #include "web/http/server.h"

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <iostream>
 
@@ -16,22 +18,45 @@ struct Listing {
   Cells healthy;  // statuses
 };
 
-const Listing kDestinations{"destinations",
-                            {"name", "status", "wanted", "active", "alignment", "protection", "lost_frames",
-                             "lock", "reason", "alarm", "overbooked"},
-                            {"live", "idle"}};
+const Listing kDestinations{
+    "destinations",
+    {"name", "status", "wanted", "active", "alignment", "within_us", "protection", "loss_spells", "offset",
+     "needs", "lost_frames", "lock", "reason", "alarm", "overbooked"},
+    {"live", "idle"}};
 const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};
 const Listing kNodes{
     "nodes", {"name", "status", "role", "site", "version", "leader", "drain", "strain"}, {"alive"}};
 
+std::string in_ms(const json::value& row, std::string_view key) {
+  const json::value* value = row.as_object().if_contains(key);
+  return value == nullptr ? "" : fmt::format("{:g}ms", value->to_number<double>());
+}
+
+std::string describe_offset(const json::value& row) {
+  const json::value* change = row.as_object().if_contains("link_offset_change");
+  return in_ms(row, "link_offset_ms") +
+         (change != nullptr && change->at("settled") == false ? ">" + in_ms(*change, "to_ms") : "") +
+         (row.as_object().contains("link_offset_auto") ? "(auto)" : "");
+}
+const Listing kGateways{"gateways",
+                        {"name", "status", "round_trip_ms", "loss_ppm", "packets_unrecovered", "connections",
+                         "malformed", "reason"},
+                        {"live"}};
+
 std::string cell_of(const json::value& row, const std::string& column) {
+  if (column == "offset") return describe_offset(row);
+  if (column == "loss_spells" && row.as_object().contains(column))
+    return fmt::format("red={},blue={}", text_of(row.at(column), "red"), text_of(row.at(column), "blue"));
+  if (column == "needs") return in_ms(row, "link_offset_needed_ms");
   if (column == "wanted" || column == "active") return describe_route(row.at(column));
   return column == "lock" ? describe_lock(row) : text_of(row, column);
 }
 
 void print_rows(const json::array& rows, Cells columns) {
   std::erase_if(columns, [&](const std::string& column) {
-    return std::ranges::all_of(rows, [&](const json::value& row) { return text_of(row, column).empty(); });
+    return std::ranges::all_of(rows, [&](const json::value& row) {
+      return text_of(row, column).empty() && cell_of(row, column).empty();
+    });
   });
   std::vector<Cells> table(1);
   for (const std::string& column : columns) table[0].push_back(boost::to_upper_copy(column));
@@ -40,6 +65,21 @@ void print_rows(const json::array& rows, Cells columns) {
     for (const std::string& column : columns) cells.push_back(cell_of(row, column));
   }
   if (!rows.empty()) print_table(table);
+}
+
+// Many destinations share each.
+void print_auto_reasons(const json::array& rows) {
+  std::map<std::string, Cells> names;
+  for (const json::value& row : rows) {
+    if (row.as_object().contains("link_offset_auto"))
+      names[text_of(row, "link_offset_reason")].push_back(text_of(row, "name"));
+  }
+  names.erase("");
+  for (const auto& [reason, alike] : names) {
+    std::cout << printable(fmt::format("{}{}: {}\n", alike.front(),
+                                       alike.size() > 1 ? fmt::format(" and {} more", alike.size() - 1) : "",
+                                       reason));
+  }
 }
 
 void print_totals(const json::array& rows) {
@@ -55,21 +95,26 @@ struct Status {
     declare_options(app, selection);
     auto* other = app.add_flag("--sources", sources, "List sources, not destinations");
     app.add_flag("--nodes", nodes, "List processes, not destinations")->excludes(other);
+    app.add_flag("--gateways", gateways, "List gateways, not destinations")
+        ->excludes(other)
+        ->excludes("--nodes");
     app.add_flag("--check", check,
                  "Exit 8 unless something is listed, and all of it is live, idle, present or alive");
     declare_options(app, client);
   }
 
   Exit run() const {
-    const Listing& listing = sources ? kSources : nodes ? kNodes : kDestinations;
-    const auto [body, confirmed, asked] =
-        Replicas(client).read("/api/v1/" + listing.path + selection.query());
+    const Listing& listing = gateways ? kGateways : sources ? kSources : nodes ? kNodes : kDestinations;
+    std::string query = selection.query();
+    if (&listing == &kDestinations) query += query.empty() ? "?needs=true" : "&needs=true";
+    const auto [body, confirmed, asked] = Replicas(client).read("/api/v1/" + listing.path + query);
     const json::array& rows = body.as_array();
     if (!confirmed) std::cerr << "fabric: no replica has a quorum, so this may be out of date\n";
     if (client.json) {
       print_json(body);
     } else {
       print_rows(rows, listing.columns);
+      print_auto_reasons(rows);
       print_totals(rows);
     }
     const std::optional<std::string> lacking = selection.lacking_from(rows);
@@ -84,6 +129,7 @@ struct Status {
   Selection selection;
   bool sources = false;
   bool nodes = false;
+  bool gateways = false;
   bool check = false;
   ClientOptions client;
 };

@@ -7,6 +7,8 @@
 #include "app/cli/files.h"
 #include "app/cli/options.h"
 #include "app/cli/print.h"
+#include "plant/coded.h"
+#include "plant/load.h"
 #include "web/api/json_text.h"
 #include "web/http/server.h"
 
@@ -27,6 +29,16 @@ int climb_of(const std::filesystem::path& name) {
 void write_with_folders(const std::filesystem::path& file, std::string_view text) {
   create_directories(file.parent_path());
   replace_file(file, text);
+}
+
+// Only the plant file says which they are. One that this release refuses is still unpacked, to be mended.
+std::set<std::string> binary_files(std::string_view toml, const boost::json::object& files) try {
+  PlantText text{"the plant file", std::string(toml)};
+  for (const auto& each : files) text.files.emplace(each.key(), each.value().as_string());
+  return files_in_base64(text);
+} catch (const PlantError& error) {
+  std::cerr << "warning: any black frame is left in Base64, because of " << printable(error.what()) << '\n';
+  return {};
 }
 
 struct Unpack {
@@ -55,11 +67,17 @@ struct Unpack {
     for (const auto& each : files->as_object()) climb = std::max(climb, climb_of(std::string(each.key())));
     for (; climb > 0; --climb) home /= "plant";
     boost::json::array to_copy;
+    const std::set<std::string> binary = binary_files(toml->as_string(), files->as_object());
     for (const auto& each : files->as_object()) {
       const std::filesystem::path name = std::string(each.key());
       const auto place =
           name.is_absolute() ? folder / "absolute" / name.lexically_normal().relative_path() : home / name;
-      write_with_folders(place, each.value().as_string());
+      std::string content(each.value().as_string());
+      if (binary.contains(name)) {
+        const std::vector<std::uint8_t> bytes = from_base64(content);
+        content.assign(bytes.begin(), bytes.end());
+      }
+      write_with_folders(place, content);
       if (name.is_absolute()) to_copy.push_back({{"from", place.string()}, {"to", name.string()}});
     }
     // A plant whose file states no name is named after the file.

@@ -21,6 +21,10 @@ void print_explanation(const json::value& why) {
     std::cout << fmt::format("\n  {}{}{}\n  What to do: {}\n", level, level.empty() ? "" : ": ",
                              said(finding, "cause"), said(finding, "remedy"));
   }
+  if (const std::string needed = said(why, "link_offset_needed_ms"); !needed.empty()) {
+    std::cout << fmt::format("\nIts link offset is {} ms, and its route needs {} ms ({}).\n",
+                             said(why, "link_offset_ms"), needed, said(why, "link_offset_reason"));
+  }
   if (!why.at("events").as_array().empty()) std::cout << "\nAround that time:\n";
   for (const json::value& event : why.at("events").as_array())
     std::cout << fmt::format("  {}  {}\n", clock_time(text_of(event, "time")), said(event, "text"));

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/capability.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -11,6 +12,7 @@
 #include <fstream>
 #include <thread>
 
+#include "app/launch/timing.h"
 #include "host/runtime/local_socket.h"
 
 namespace fabric::launch {
@@ -19,7 +21,6 @@ namespace {
 using runtime::checked;
 using runtime::Descriptor;
 
-constexpr auto kTimeToStop = 10s;
 constexpr int kCannotRun = 127;
 
 std::string last_line(const std::filesystem::path& log, std::uintmax_t from) {
@@ -32,12 +33,25 @@ std::string last_line(const std::filesystem::path& log, std::uintmax_t from) {
   return last;
 }
 
+// A service may have these two for its routers. The other roles read far more from outside, and get neither.
+void withhold_routers_privileges(char* const* argv) {
+  const bool router = argv[1] != nullptr && std::string_view(argv[1]) == "router";
+  if (router || prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_IS_SET, CAP_BPF, 0, 0) != 1) return;
+  for (const int capability : {CAP_BPF, CAP_NET_ADMIN})
+    prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_LOWER, capability, 0, 0);
+}
+
 [[noreturn]] void become(char* const* argv, int output, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   setpgid(0, 0);  // so that a terminal's Ctrl-C reaches only the parent, which then stops it
+  withhold_routers_privileges(argv);
   dup2(output, STDOUT_FILENO);
   dup2(output, STDERR_FILENO);
   if (getppid() == parent) execv(argv[0], argv);
+  // Only what is safe between fork and exec.
+  for (const std::string_view part :
+       std::initializer_list<const char*>{"cannot start ", argv[0], ": ", strerrordesc_np(errno), "\n"})
+    std::ignore = write(STDERR_FILENO, part.data(), part.size());
   _exit(kCannotRun);
 }
 
@@ -104,7 +118,7 @@ std::vector<Children::Ending> Children::stop() {
     kill(child.pid, SIGCONT);
   }
   std::vector<Ending> endings;
-  for (const auto deadline = std::chrono::steady_clock::now() + kTimeToStop; !running_.empty();) {
+  for (const auto deadline = std::chrono::steady_clock::now() + timing::kTimeToExit; !running_.empty();) {
     if (std::chrono::steady_clock::now() > deadline) {
       for (const Child& child : running_) kill(child.pid, SIGKILL);
     }

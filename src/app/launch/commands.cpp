@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "app/launch/credentials_command.h"
+#include "app/launch/gateways.h"
 #include "app/launch/succession.h"
 #include "app/launch/succession_messages.h"
 #include "app/launch/up.h"
@@ -17,6 +18,10 @@ std::string unescaped_instance(std::string name) {
   for (std::smatch found; std::regex_search(name, found, escape);)
     name.replace(found[0].first, found[0].second, 1, static_cast<char>(std::stoi(found[1], nullptr, 16)));
   return name;
+}
+
+void add_name(CLI::App& command, std::string& name) {
+  command.add_option("--name", name, "Its name in the plant file")->required()->transform(unescaped_instance);
 }
 
 void add_plant_options(CLI::App& command, PlantOptions& options) {
@@ -36,6 +41,10 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
       .add_option("--as-run-days", options.as_run_days,
                   "How long a replica keeps its as-run log (as last given, or else 31)")
       ->check(CLI::Range(1, 36'500));
+  command.add_flag("--no-shared-memory", options.no_shared_memory, "Use UDP even for links within this host")
+      ->envname("FABRIC_NO_SHARED_MEMORY");
+  command.add_flag("--kernel-forwarding", options.kernel_forwarding,
+                   "Let routers that have the privilege leave big pictures to the kernel");
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
   command.add_flag("--json", options.json, "Print and log one JSON object a line");
 }
@@ -46,9 +55,7 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
   command.footer("Example:\n  fabric " + command.get_name() +
                  " PLANT.toml --name NAME --dir run --base-port 7000");
   add_plant_options(command, options->plant);
-  command.add_option("--name", options->name, "Its name in the plant file")
-      ->required()
-      ->transform(unescaped_instance);
+  add_name(command, options->name);
   command.add_flag("--as-kept", options->plant.as_kept,
                    "Run the plant as --dir last had it, even if its file is edited");
   command.add_option("--reserve-mib", options->reserve_mib, "Memory for media, to make ready at the start");
@@ -72,6 +79,15 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
   command.callback([options, &exit_code] { exit_code = run_process(*options); });
 }
 
+void add_gateway(CLI::App& app) {
+  auto options = std::make_shared<ProcessOptions>();
+  CLI::App& command = *app.add_subcommand("gateway", "Run one gateway, for SRT or to convert a picture");
+  command.footer("Example:\n  fabric gateway PLANT.toml --name NAME --dir run");
+  add_plant_options(command, options->plant);
+  add_name(command, options->name);
+  command.callback([options] { become_gateway(options->plant, options->name); });
+}
+
 void add_up(CLI::App& app, int& exit_code) {
   auto options = std::make_shared<UpOptions>();
   CLI::App& command = *app.add_subcommand("up", "Start a whole plant, and stop it on SIGINT or SIGTERM");
@@ -79,6 +95,7 @@ void add_up(CLI::App& app, int& exit_code) {
   add_plant_options(command, options->plant);
   command.add_option("--for", options->seconds, "Stop after playing for this many seconds")
       ->check(CLI::PositiveNumber);
+  command.add_flag("--restart", options->restart, "Start a process again if it dies");
   command.add_option("--host", options->host,
                      "Start only the processes that the plant file puts on this host");
   command.callback([options, &exit_code] { exit_code = run_up(*options); });
@@ -106,6 +123,7 @@ void add_commands(CLI::App& app, int& exit_code) {
   add_role(app, Role::registry, "Run one replica of the registry", exit_code);
   add_role(app, Role::router, "Run one router", exit_code);
   add_role(app, Role::node, "Run one node", exit_code);
+  add_gateway(app);
 }
 
 }  // namespace fabric::launch

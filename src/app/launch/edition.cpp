@@ -10,6 +10,7 @@
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
 #include "app/launch/signals.h"
+#include "app/launch/timing.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/shared_memory.h"
 #include "host/runtime/system.h"
@@ -28,8 +29,6 @@ namespace fs = std::filesystem;
 using runtime::checked;
 using runtime::Descriptor;
 
-constexpr auto kTimeToJoin = 10s;
-
 Descriptor open_file(const fs::path& file, int flags) {
   return Descriptor(checked(open(file.c_str(), flags | O_CLOEXEC, 0644), "cannot open " + file.string()));
 }
@@ -44,6 +43,12 @@ Descriptor lock_edition(const fs::path& dir) {
 
 fs::path former_path(const fs::path& dir) { return dir / "edition.former"; }
 fs::path name_path(const fs::path& dir) { return dir / "edition.name"; }
+
+std::string read_former_edition(const fs::path& dir) try {
+  return fs::exists(former_path(dir)) ? read_text_file(former_path(dir)) : read_kept_edition(dir);
+} catch (const std::exception&) {
+  return "";  // another process has just forgotten it
+}
 
 // Release 0.5.0 kept none, and could leave an edition behind that has another name than the running plant.
 std::string kept_name(const fs::path& dir) {
@@ -91,7 +96,9 @@ void keep_edition(const fs::path& dir, const Plant& plant, bool replace) {
   const std::vector<std::uint64_t> kept = digests_in(record);
   if (!replace && follows(kept, plant.edition)) return;
   if (kept_name(dir) != plant.name) security::write_durably(name_path(dir), plant.name, fs::perms{0644}, dir);
-  if (!replace && kept == plant.edition.digests && name_in(record) == plant.name) return;
+  if (!replace && kept == plant.edition.digests && name_in(record) == plant.name &&
+      port_offsets_in(record) == plant.edition.port_offsets)
+    return;
   if (plant.edition.number() > 0) {
     forget_former_edition(dir);
   } else if (!kept.empty() && kept != plant.edition.digests && !fs::exists(former_path(dir))) {
@@ -118,13 +125,14 @@ void keep_restart(const fs::path& dir, PlantTime time) {
 }
 
 std::shared_ptr<const Plant> former_edition(const PlantOptions& options, const Plant& first) try {
-  const std::string record = fs::exists(former_path(options.dir)) ? read_text_file(former_path(options.dir))
-                                                                  : read_kept_edition(options.dir);
+  const std::string record = read_former_edition(options.dir);
   return record.empty() || digests_in(record) == first.edition.digests ? nullptr
                                                                        : read_record(record, options.seed);
 } catch (const std::exception&) {
-  return nullptr;  // another process has just forgotten it, or another release wrote it
+  return nullptr;  // another release wrote it
 }
+
+PlantTime last_change(const fs::path& dir) { return made_in(read_former_edition(dir)); }
 
 void forget_former_edition(const fs::path& dir) {
   std::error_code ignored;
@@ -148,6 +156,16 @@ void refuse_if_new_and_unfit(const Plant& file, const std::string& kept, const P
 
 }  // namespace
 
+void inherit_ports(Plant& file, const std::string& kept, std::uint16_t base_port) try {
+  if (kept.empty()) return;
+  file.edition.port_offsets =
+      digests_in(kept) == file.edition.digests
+          ? port_offsets_in(kept)
+          : runtime::PortLayout::inherit(*read_record(kept, file.edition.seed), file, base_port);
+} catch (const PlantError&) {
+  return;  // the file may have been edited because this release cannot read the last one
+}
+
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   const std::string kept = read_kept_edition(options.dir);
   if (!kept.empty() && digests_in(kept).empty()) {
@@ -170,14 +188,17 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   };
   const bool resumes = includes_file(kept);
   if (resumes) file = resume(kept);
-  if (!resumes && options.join.empty()) refuse_if_new_and_unfit(*file, kept, options);
+  if (!resumes && options.join.empty()) {
+    refuse_if_new_and_unfit(*file, kept, options);
+    inherit_ports(*file, kept, options.base_port);
+  }
   if (!ask && (resumes || options.join.empty())) return file;
 
   const Credentials credentials = credentials_for(*file, {}, options.credentials);
   if (!resumes && !options.join.empty()) {
     http::check_address(options.join);
     const std::string record =
-        ask_for_record(options.join, access_as(security::Rank::admin, credentials), kTimeToJoin);
+        ask_for_record(options.join, access_as(security::Rank::admin, credentials), timing::kTimeToJoinPlant);
     if (includes_file(record) || digests_in(record) == file->edition.digests) return resume(record);
     throw PlantError(
         record.empty()
@@ -274,6 +295,25 @@ void inherit_log(const fs::path& dir, const Plant& plant) {
   }
   if (disks.size() > 1 && log::bequeath(disks, heir, registry::lineage_reader(), registry::names_reader()))
     spdlog::info("this replica carries on alone, from the fullest of {} logs in its folder", disks.size());
+}
+
+std::string moved_ports(const PlantOptions& options, const Plant& plant) try {
+  const std::string kept = read_kept_edition(options.dir);
+  if (kept.empty() ||
+      (digests_in(kept) == plant.edition.digests && port_offsets_in(kept) == plant.edition.port_offsets))
+    return {};
+  const auto former = read_record(kept, options.seed);
+  const runtime::PortLayout was(*former, options.base_port), is(plant, options.base_port);
+  std::vector<std::string> moves;
+  for (const ProcessId id : present(plant.processes)) {
+    const std::string& name = plant.processes[id].name;
+    if (!former->process_ids.contains(name)) continue;
+    if (const std::uint16_t port = was.http_port(former->process_ids.at(name)); port != is.http_port(id))
+      moves.push_back(fmt::format("{} from {} to {}", name, port, is.http_port(id)));
+  }
+  return fmt::format("{}", fmt::join(moves, ", "));
+} catch (const std::exception&) {
+  return {};  // a plant that could not be laid out had no ports
 }
 
 void remove_rings(const fs::path& dir, const Plant& plant, ProcessId node) {

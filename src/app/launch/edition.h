@@ -28,6 +28,12 @@ void keep_restart(const std::filesystem::path& dir, PlantTime time);  // for las
 std::shared_ptr<const Plant> former_edition(const PlantOptions& options, const Plant& first);
 void forget_former_edition(const std::filesystem::path& dir);
 
+// When the latest edition that this host ran was made, even if it has since taken another file.
+PlantTime last_change(const std::filesystem::path& dir);
+
+// Gives the processes of a `file` the ports that they have in the `kept` record, which may be empty.
+void inherit_ports(Plant& file, const std::string& kept, std::uint16_t base_port);
+
 // The plant file, unless it is one of the editions of a plant that has been changed: then that plant's
 // latest. The host's folder may know of one, and with `ask` so may a running process.
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask);
@@ -46,6 +52,9 @@ void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
 // For a plant's only replica, before it opens its log. If that was written by several, and most of them lie
 // stopped in this folder, it carries on from the fullest of their logs.
 void inherit_log(const std::filesystem::path& dir, const Plant& plant);
+
+// Which processes would not have the ports that they had in this folder's last plant, or nothing.
+std::string moved_ports(const PlantOptions& options, const Plant& plant);
 
 // The node's own, and those of the destinations that later editions gave it.
 void remove_rings(const std::filesystem::path& dir, const Plant& plant, ProcessId node);

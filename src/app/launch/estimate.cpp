@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "host/runtime/pipes.h"
 #include "mesh/keepers.h"
+#include "node/core/feeds.h"
 #include "plant/paths.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
@@ -22,7 +24,8 @@ constexpr double kBigShare = 0.4;         // of the costs a bit, for a big pictu
 // stall its processes, and the bursts that follow take far more.
 constexpr double kKeptByForwarder = 0.9;  // with its index
 constexpr double kPassing = 0.25;         // where only backfill is kept
-constexpr double kKeptByFeed = 1.05;
+constexpr double kPiped = 0.2;  // of those two, where the media stays in a pipe and only its index is needed
+constexpr double kKeptByFeed = 1.05;     // with 40 ms past its use
 constexpr double kTableBytes = 1 << 20;  // queues and the like, in a process that is not nearly idle
 
 // A salvo to sources that nobody watches needs its memory all at once.
@@ -30,6 +33,8 @@ constexpr std::size_t kSalvoRoutes = 500;
 constexpr double kSalvoInTransit = 1.25;  // its backfill also fills receive buffers
 constexpr double kMostForSalvo = 32 << 20;
 constexpr double kMostForBigSalvo = 512 << 20;  // if it may call big pictures: 16 of 1080p50
+
+double bytes_per_bit(Nanos kept) { return std::chrono::duration<double>(kept).count() / 8; }
 
 double cost_share(const Format& format) { return format.big() ? kBigShare : 1; }
 
@@ -39,14 +44,15 @@ double whole_pictures(const Format& format) {
 }
 
 double plain_rtp_load(const Format& format) {
-  return kPerPlainPacket * static_cast<double>(packets_per_frame(format)) /
+  return kPerPlainPacket *
+         static_cast<double>(scale_ceil(packets_per_frame(format), 1, packets_per_datagram(format))) /
          std::chrono::duration<double>(frame_period(format.rate)).count();
 }
 
 // Adds up routes, counting each flow once wherever it passes.
 class Tally {
  public:
-  Tally(const Plant& plant, bool backfill)
+  Tally(const Plant& plant, bool backfill, bool shared_memory)
       : sum{std::vector<double>(plant.links.size()),
             std::vector(plant.processes.size(),
                         kPerTick / std::chrono::duration<double>(beat_period(plant)).count()),
@@ -54,7 +60,9 @@ class Tally {
         plant_(plant),
         paths_(plant),
         backfill_(backfill),
-        kept_per_bit_(std::chrono::duration<double>(backlog_time(plant)).count() / 8),
+        shared_memory_(shared_memory),
+        kept_per_bit_(bytes_per_bit(backlog_time(plant))),
+        past_use_(plant.processes.size()),
         joined_(plant.processes.size() * plant.flows.size() * std::size(kPlanes)) {}
 
   void capture(const Flow& flow) {
@@ -63,6 +71,7 @@ class Tally {
         kPerBitCaptured * cost_share(flow.format) * bits + (flow.input ? plain_rtp_load(flow.format) : 0);
     sum.memory[flow.node] += kKeptByForwarder * kept_per_bit_ * bits;
     sum.memory[flow.node] += whole_pictures(flow.format);
+    keep_past_use(flow.node, bits);
   }
 
   void play(const Destination& destination, FlowId flow) {
@@ -70,7 +79,9 @@ class Tally {
     sum.load[destination.node] += kPerBitPlayed * cost_share(plant_.flows[flow].format) * bits;
     if (feeds_.emplace(destination.node, flow).second)
       sum.memory[destination.node] +=
-          kKeptByFeed * kept_per_bit_ * bits + whole_pictures(plant_.flows[flow].format) / 2;
+          (kKeptByFeed * kept_per_bit_ + bytes_per_bit(kept_past_use(plant_.flows[flow].format) - 40ms)) *
+              bits +
+          whole_pictures(plant_.flows[flow].format) / 2;
     for (const Plane plane : kPlanes) {
       if (destination.planes.has(plane)) join(destination.node, flow, plane, bits);
     }
@@ -85,6 +96,14 @@ class Tally {
            !has_near_keeper(plant_, paths_.path(router, flow, plane));
   }
 
+  void keep_past_use(ProcessId at, double bits) {
+    if (backfill_) return;  // a salvo has none at first
+    const double more =
+        std::min(bytes_per_bit(kLatestFrame) * bits, Backlog::kMostBytesPastUse - past_use_[at]);
+    past_use_[at] += more;
+    sum.memory[at] += more;
+  }
+
   void join(ProcessId at, FlowId flow, Plane plane, double bits) {
     for (auto port = paths_.upstream(at, flow, plane); port; port = paths_.upstream(at, flow, plane)) {
       auto seen = joined_[(at * plant_.flows.size() + flow) * std::size(kPlanes) + static_cast<int>(plane)];
@@ -94,8 +113,12 @@ class Tally {
       sum.link_bits[hop.link] += bits;
       for (const ProcessId end : {at, hop.peer})
         sum.load[end] += kPerBit * cost_share(plant_.flows[flow].format) * bits;
+      const bool piped = shared_memory_ && !plant_.flows[flow].format.big() &&
+                         runtime::may_be_piped(plant_, plant_.links[hop.link]);
+      const double own_bits = piped ? kPiped * bits : bits;
       if (plant_.processes[at].role == Role::router)
-        sum.memory[at] += (keeps(at, flow, plane) ? kKeptByForwarder : kPassing) * kept_per_bit_ * bits;
+        sum.memory[at] += (keeps(at, flow, plane) ? kKeptByForwarder : kPassing) * kept_per_bit_ * own_bits;
+      if (plant_.processes[at].role == Role::router && keeps(at, flow, plane)) keep_past_use(at, own_bits);
       at = hop.peer;
     }
   }
@@ -103,14 +126,17 @@ class Tally {
   const Plant& plant_;
   const Paths paths_;
   bool backfill_;  // which every router keeps
+  bool shared_memory_;
   double kept_per_bit_;
+  std::vector<double> past_use_;  // bytes, by process
   std::vector<bool> joined_;
   std::set<std::pair<ProcessId, FlowId>> feeds_;
 };
 
 // By process, for a salvo that is spread over the destinations and the `unwatched` sources.
-std::vector<double> memory_for_salvo(const Plant& plant, const std::vector<SourceId>& unwatched) {
-  Tally tally(plant, true);
+std::vector<double> memory_for_salvo(const Plant& plant, const std::vector<SourceId>& unwatched,
+                                     bool shared_memory) {
+  Tally tally(plant, true, shared_memory);
   const std::vector<DestinationId> destinations = present(plant.destinations);
   const std::size_t routes = unwatched.empty() ? 0 : std::min(kSalvoRoutes, destinations.size());
   for (std::size_t i = 0; i < routes; ++i) {
@@ -133,15 +159,15 @@ bool may_carry_big_pictures(const Plant& plant, ProcessId self) {
          });
 }
 
-Estimate estimate(const Plant& plant) {
-  Tally tally(plant, false);
+Estimate estimate(const Plant& plant, bool shared_memory) {
+  Tally tally(plant, false, shared_memory);
   for (const Flow& flow : plant.flows) tally.capture(flow);
   std::vector<bool> watched(plant.sources.size());
   for (const Destination& destination : plant.destinations) {
     for (const Level& level : destination.levels) {
       if (level.output) tally.sum.load[destination.node] += plain_rtp_load(level.format);
     }
-    for (const FlowId flow : destination.first_route) {
+    for (const FlowId flow : whole_flows(destination.first_route)) {
       if (flow == kNoFlow) continue;
       tally.play(destination, flow);
       watched[plant.flow_sources[flow]] = true;
@@ -150,7 +176,7 @@ Estimate estimate(const Plant& plant) {
   std::vector<SourceId> unwatched = present(plant.sources);
   std::erase_if(unwatched, [&](SourceId source) { return watched[source]; });
 
-  const std::vector<double> salvo = memory_for_salvo(plant, unwatched);
+  const std::vector<double> salvo = memory_for_salvo(plant, unwatched, shared_memory);
   const bool big = std::ranges::any_of(unwatched, [&](SourceId source) {
     return plant.flows[plant.sources[source].flows.front()].format.big();
   });

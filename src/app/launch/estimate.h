@@ -11,7 +11,7 @@ struct Estimate {
   std::vector<double> memory;     // bytes of media kept, by process, with room for one big salvo
 };
 
-Estimate estimate(const Plant& plant);
+Estimate estimate(const Plant& plant, bool shared_memory = false);
 
 bool may_carry_big_pictures(const Plant& plant, ProcessId self);
 

@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "app/launch/line_queue.h"
+#include "base/io/lending_mutex.h"
 #include "base/io/printable.h"
 
 namespace fabric::launch {
@@ -86,7 +87,7 @@ class QueuedSink final : public spdlog::sinks::sink {
   void set_formatter(std::unique_ptr<spdlog::formatter>) override {}
 
  private:
-  std::mutex mutex_;
+  LendingMutex mutex_;
   std::unique_ptr<spdlog::formatter> formatter_;
   LineQueue queue_;
 };

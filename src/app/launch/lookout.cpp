@@ -3,22 +3,29 @@
 #include <fstream>
 
 #include "app/launch/edition.h"
+#include "app/launch/timing.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/true_clock.h"
+#include "plant/pedigree.h"
 #include "plant/record.h"
 
 namespace fabric::launch {
 namespace {
 
-constexpr auto kTimeToFetch = 10s;
-
 // Processes other than the replicas have media to move, so few are asked at a time.
 constexpr std::size_t kOthersAtFirst = 48;
 constexpr std::size_t kOthersAtOnce = 8;
-constexpr auto kPauseForOthers = 1s;
 
 bool is_on_course(const Edition& own, const Lineage& theirs) {
-  return theirs.digests == own.digests || follows(theirs.digests, own);
+  return theirs.ports == ports_tag(own) && (theirs.digests == own.digests || follows(theirs.digests, own));
+}
+
+// Hosts that ran different files before this one may have kept different ports. Only replicas that agree can
+// be a quorum. Until there is one, all follow the host that has the latest news of the plant.
+bool yields_ports(const Standing& own, const Lineage& theirs) {
+  const PlantTime news = std::max(own.last_restart, own.last_change);
+  return theirs.confirmed ||
+         (!own.joined && std::pair(theirs.news, theirs.ports) > std::pair(news, ports_tag(own.edition)));
 }
 
 // After a crash, it has taken its file for an edit.
@@ -36,6 +43,7 @@ bool must_move(const Standing& own, const Lineage& theirs) {
   // A plant may be named after its file, which hosts may have under different names. NMOS ids come from it.
   if (is_on_course(own.edition, theirs))
     return (theirs.confirmed && !own.joined && theirs.name != own.name) || has_missed_its_file(own, theirs);
+  if (theirs.digests == own.edition.digests) return yields_ports(own, theirs);
   const bool same_origin = theirs.digests.front() == own.edition.digests.front();
   const std::array file{own.file, own.edition.number() == 0 ? own.edition.verbatim_digest : own.file};
   const bool has_run_file = std::ranges::find_first_of(theirs.digests, file) != theirs.digests.end();
@@ -68,7 +76,8 @@ Lookout::Lookout(const Plant& plant, PlantOptions options, const Credentials& cr
     : options_(std::move(options)),
       tls_(credentials.has_value()),
       access_(access_as(security::Rank::admin, credentials)),
-      file_(plant.edition.started_with.value_or(plant.edition.digests.back())) {}
+      file_(plant.edition.started_with.value_or(plant.edition.digests.back())),
+      last_change_(last_change(options_.dir)) {}
 
 // A change may have been on its way into the log just as the first edition was confirmed.
 void Lookout::note_joined(const Standing& own, const Lineage& theirs) {
@@ -81,7 +90,7 @@ void Lookout::note_joined(const Standing& own, const Lineage& theirs) {
 
 Lookout::Sighting Lookout::look(const Plant& running, Later later) {
   const runtime::PortLayout layout(running, options_.base_port);
-  const Standing own{running.edition, file_, last_restart(options_.dir), joined_, running.name};
+  const Standing own{running.edition, file_, last_restart(options_.dir), joined_, running.name, last_change_};
   std::vector<std::string> replicas;
   if (!options_.join.empty() && !joined_) replicas.push_back(options_.join);
   for (const ProcessId replica : running.replicas) replicas.push_back(layout.url(running, replica, tls_));
@@ -116,7 +125,7 @@ Lookout::Sighting Lookout::ask(std::span<const std::string> urls, const Standing
   if (later != Later::any && sighting.confirmed && !sighting.must_move && is_on_course(own.edition, theirs))
     note_joined(own, theirs);
   if (!is_wanted(theirs)) return sighting;
-  sighting.record = ask_for_record(urls[best - answers.begin()], access_, kTimeToFetch);
+  sighting.record = ask_for_record(urls[best - answers.begin()], access_, timing::kTimeToFetchEdition);
   if (digests_in(sighting.record) != theirs.digests) return {};
   if (theirs.digests.size() == 1)
     sighting.record = with_name(sighting.record, theirs.name);  // it may not run under it
@@ -126,7 +135,7 @@ Lookout::Sighting Lookout::ask(std::span<const std::string> urls, const Standing
 // The registry may be lost, or at other ports than the file's, while the rest of the plant plays.
 std::vector<std::string> Lookout::next_others(const Plant& file) {
   if (runtime::true_now() < ask_others_at_) return {};
-  ask_others_at_ = runtime::true_now() + kPauseForOthers;
+  ask_others_at_ = runtime::true_now() + timing::kPauseForOthers;
   const bool first = others_.empty();
   if (first) others_ = likely_urls(file, former_edition(options_, file).get(), options_.base_port, tls_);
   const std::size_t count = std::min(first ? kOthersAtFirst : kOthersAtOnce, others_.size());

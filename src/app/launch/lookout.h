@@ -15,6 +15,7 @@ struct Standing {
   PlantTime last_restart;
   bool joined = false;  // a quorum has confirmed its edition since it started, so it may be on air
   std::string name;
+  PlantTime last_change;
 };
 
 // Whether the host must start again, on the other's edition.
@@ -58,6 +59,7 @@ class Lookout {
   bool tls_;
   http::Access access_;
   std::uint64_t file_;
+  PlantTime last_change_;
   bool joined_ = false;
   std::vector<std::string> others_;  // in the order in which they are next asked
   TrueTime ask_others_at_;

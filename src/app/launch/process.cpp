@@ -15,9 +15,11 @@
 
 #include "app/launch/access.h"
 #include "app/launch/aired_file.h"
+#include "app/launch/disks.h"
 #include "app/launch/edition.h"
 #include "app/launch/estimate.h"
 #include "app/launch/fault_endpoint.h"
+#include "app/launch/gateway_watch.h"
 #include "app/launch/last_run.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
@@ -25,19 +27,19 @@
 #include "app/launch/signals.h"
 #include "app/launch/succession.h"
 #include "app/launch/succession_messages.h"
+#include "app/launch/timing.h"
 #include "app/launch/urls.h"
 #include "app/roles/replica_role.h"
 #include "app/roles/roles.h"
 #include "control/catalog.h"
 #include "host/runtime/heap_ahead.h"
+#include "host/runtime/hot_code.h"
 #include "host/runtime/huge_pages.h"
 #include "host/runtime/loop.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/resident.h"
 #include "host/runtime/true_clock.h"
-#include "host/security/durable_file.h"
-#include "host/store/as_run_store.h"
-#include "host/store/store.h"
+#include "panels/server.h"
 #include "plant/load.h"
 #include "plant/names.h"
 #include "plant/record.h"
@@ -51,42 +53,6 @@
 
 namespace fabric::launch {
 namespace {
-
-// A process that is removed goes on serving its neighbours, until they have moved their flows.
-constexpr auto kTimeToEmpty = 2s;
-
-// A replica's disk, which an injected fault can fill.
-class Disk final : public log::Storage {
- public:
-  Disk(const std::filesystem::path& folder, const runtime::Loop& loop)
-      : store_(store::open(folder)), as_run_(store::open_as_run(folder)), loop_(loop) {}
-
-  as_run::Options as_run_options(std::optional<int> days) const {
-    return {as_run_, days ? std::optional<Nanos>(std::chrono::days(*days)) : std::nullopt,
-            as_run_writer_.poster(), as_run_reader_.poster()};
-  }
-
-  void await_as_run() const {
-    const auto written = std::make_shared<std::promise<void>>();
-    const std::future<void> done = written->get_future();
-    as_run_writer_.poster()([written] { written->set_value(); });
-    done.wait();
-  }
-
-  log::Stored load() override { return store_->load(); }
-
-  void write(const log::Batch& batch) override {
-    if (loop_.disk_full()) throw log::StorageError("the disk is full (an injected fault)");
-    store_->write(batch);
-  }
-
- private:
-  std::unique_ptr<log::Storage> store_;
-  std::shared_ptr<as_run::Storage> as_run_;
-  api::Background as_run_writer_;
-  api::Background as_run_reader_;
-  const runtime::Loop& loop_;
-};
 
 // A replica holds a connection to every process, which in a large plant is more than the usual soft limit.
 void raise_file_limit() {
@@ -122,64 +88,17 @@ bool routes_between_hosts(const Plant& plant, ProcessId self) {
 // What is kept of a plant lies scattered among the remains of its loading, and holds their pages. A new
 // thread has an empty heap to copy it to.
 std::shared_ptr<Plant> packed(const Plant& plant) {
-  return std::async(std::launch::async, [&] { return copy_of(plant); }).get();
-}
-
-auto writer_of(const std::filesystem::path& dir, const std::filesystem::path& file) {
-  return [dir, file](const std::string& text) {
-    std::filesystem::create_directories(file.parent_path());
-    security::write_durably(file, text, std::filesystem::perms{0644}, dir);
+  const auto copy_wholly = [&] {
+    std::shared_ptr<Plant> copy = copy_of(plant);
+    copy->flows.edit_stored();  // an edit ends the sharing
+    copy->destinations.edit_stored();
+    for (NameIds* ids : {&copy->process_ids, &copy->source_ids, &copy->destination_ids}) {
+      const NameIds shared = std::exchange(*ids, {});
+      ids->insert(shared.begin(), shared.end());
+    }
+    return copy;
   };
-}
-
-nmos_node::StagedFile staged_file(const std::filesystem::path& dir, const std::string& node) {
-  const std::filesystem::path file = dir / "staged" / node;
-  return {[file] { return std::filesystem::exists(file) ? read_text_file(file) : ""; }, writer_of(dir, file)};
-}
-
-nmos_node::NodeFile node_file(const std::filesystem::path& dir, const char* folder, const std::string& node) {
-  const std::filesystem::path file = dir / folder / node;
-  nmos_node::NodeFile kept{.write = writer_of(dir, file)};
-  try {
-    if (std::filesystem::exists(file)) kept.text = read_text_file(file);
-  } catch (const std::exception& error) {
-    spdlog::error("cannot read {}: {}", file.string(), error.what());
-  }
-  return kept;
-}
-
-// An old delay would play out of lip sync, so no copy is better than one that may have been left behind. A
-// full disk still lets it be removed, and one in a folder that takes no writes is not believed.
-nmos_node::NodeFile delay_file(const std::filesystem::path& dir, const std::string& node) {
-  const std::filesystem::path folder = dir / "delays";
-  nmos_node::NodeFile kept = node_file(dir, "delays", node);
-  if (access(folder.c_str(), W_OK) != 0) kept.text.reset();
-  kept.write = [write = kept.write, file = folder / node](const std::string& text) {
-    std::filesystem::remove(file);
-    write(text);
-  };
-  return kept;
-}
-
-// A file that cannot be read stops the process, which would otherwise write other figures over it.
-clock::RoundTripDisk round_trip_disk(const std::filesystem::path& dir, const std::string& name, Io& io) {
-  const std::filesystem::path file = dir / "round-trips" / name;
-  const auto write = [&io, to_file = writer_of(dir, file), told = std::make_shared<std::string>()](
-                         std::string text, clock::RoundTripDisk::Done done) {
-    const auto failure = std::make_shared<std::string>();
-    io.aside(
-        [to_file, told, failure, text = std::move(text)] {
-          try {
-            to_file(text);
-          } catch (const std::exception& error) {
-            *failure = error.what();
-          }
-          if (std::exchange(*told, *failure) != *failure && !failure->empty())
-            spdlog::error("cannot keep its links' first round trips: {}", *failure);
-        },
-        [failure, done = std::move(done)](LocalTime) { done(*failure); });
-  };
-  return {std::filesystem::exists(file) ? read_text_file(file) : "", write};
+  return std::async(std::launch::async, copy_wholly).get();
 }
 
 // Trimming takes the lock of the machine's arena, so the caller must not be left waiting for a CPU meanwhile.
@@ -193,7 +112,14 @@ runtime::LoopOptions loop_options(const ProcessOptions& process, const Credentia
   const PlantOptions& options = process.plant;
   const std::int64_t started_ns = inheritance ? inheritance->started_ns() : options.started_ns;
   const TrueTime start = started_ns != 0 ? TrueTime{Nanos{started_ns}} : runtime::true_now();
-  return {options.dir, options.base_port, options.seed, start, credentials, process.free_cpu};
+  return {options.dir,
+          options.base_port,
+          options.seed,
+          start,
+          credentials,
+          process.free_cpu,
+          !options.no_shared_memory,
+          options.kernel_forwarding};
 }
 
 // Gives the calling thread, which is about to move media, its CPU and priority. Others keep out of its way.
@@ -263,8 +189,6 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   loading.reset();
   runtime::trim_heap();
   raise_file_limit();
-  std::optional<runtime::HeapAhead> heap;
-  if (options.role == Role::registry) heap.emplace(plant);
   runtime::HugePages media_memory(options.reserve_mib << 20);
   runtime::adopt_time_anchor(options.plant.dir);
   std::optional<Inheritance> inheritance;
@@ -273,12 +197,14 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   if (options.real_time && !runtime::run_in_real_time(runtime::Urgency::control)) {
     spdlog::warn("real-time scheduling is not allowed, so other work on this host can delay media");
   }
+  std::optional<runtime::HeapAhead> heap;
+  if (options.role == Role::registry) heap.emplace(plant);
   if (options.role == Role::registry) runtime::run_promptly();
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
   const runtime::LoopOptions for_loop = loop_options(options, credentials, inheritance);
   runtime::Loop loop(plant, self, for_loop);
   if (plant.replicas == std::vector{self}) inherit_log(options.plant.dir, plant);
-  std::optional<Disk> disk;
+  std::optional<ReplicaDisk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
   const runtime::Descriptor edition_in_use = use_edition(options.plant.dir, plant, self);
   if (options.plant.new_plant) note_not_new(options.plant.dir);
@@ -289,6 +215,12 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   boost::asio::steady_timer leaving(worker.context());
   boost::asio::steady_timer retry(worker.context());
   const RunningRole* running = nullptr;
+  GatewayWatch gateways(options.plant.dir, options.name, [&](std::vector<pb::GatewayReport> reports) {
+    loop.post([&, reports = std::move(reports)](LocalTime) {
+      dynamic_cast<NodeRole&>(*running->machine).agent().report_gateways(reports);
+    });
+  });
+  gateways.follow(plant);
   const editions::Hooks hooks{
       .finish =
           [&](Plant& edition) {
@@ -298,11 +230,20 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
                               std::back_inserter(edition.allowed_origins));
             keep_what_is_needed(edition, self);
           },
-      .keep = [&](const Plant& edition) { keep_edition(options.plant.dir, edition); },
-      .tidy = [&] { give_back_heap(options); },
+      .keep =
+          [&](const Plant& edition) {
+            gateways.follow(edition);
+            keep_edition(options.plant.dir, edition);
+          },
+      .tidy =
+          [&] {
+            give_back_heap(options);
+            runtime::run_in_turn();  // or that thread would build the next edition ahead of requests
+          },
       .on_removed =
           [&] {
-            leaving.expires_after(kTimeToEmpty + 3 * extra_move_time(plant, *running->editions->latest()));
+            leaving.expires_after(timing::kTimeToEmpty +
+                                  3 * extra_move_time(plant, *running->editions->latest()));
             leaving.async_wait([&](boost::system::error_code) {
               remove_rings(options.plant.dir, *running->editions->latest(), self);
               loop.stop();
@@ -316,6 +257,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
             });
           },
       .last_restart = [&] { return last_restart(options.plant.dir); },
+      .last_change = last_change(options.plant.dir),
       .vet = [&](const Plant& now,
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
   const RunningRole role = start_role(
@@ -367,12 +309,17 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
     if (options.role != Role::node) return;
     door.emplace(Door::Surroundings{
         options, origin, epoch_ns(for_loop.plant_start), loop, dynamic_cast<NodeRole&>(*role.machine),
-        worker.context(), [&] { return role.editions->latest(); },
-        [&] {
+        worker.context(), [&] {
           boost::asio::post(worker.context(), boost::asio::use_future([&] { server.reset(); })).wait_for(1s);
         }});
   };
   if (!inheritance) open_doors();
+  std::optional<panels::Server> panels;
+  if (replica && plant.panels) {
+    panels.emplace(routing::Service(loop, replica->registry()), where.address,
+                   runtime::PortLayout(plant, options.plant.base_port).panel_ports(plant, self));
+    replica->count_panels = std::bind_front(&panels::Server::count, &*panels);
+  }
   std::jthread advertiser;
   if (replica && plant.dns_sd.advertise)
     advertiser = dns_sd::advertise(
@@ -391,10 +338,11 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
   if (!replica) runtime::keep_heap_tight();  // a replica's large replies would fault their pages in each time
   give_back_heap(options);
+  runtime::gather_hot_code();
   media_memory.make_ready();                  // only now, so as not to add to the peak of starting
   if (may_carry_big_pictures(plant, self)) {  // which would overrun its sockets before it had caught up
     media_memory.await_ready();
-    loop.expect_big_pictures(*role.machine);
+    loop.expect_big_pictures();
   }
   if (inheritance) {
     media_memory.await_ready();

@@ -24,6 +24,12 @@ struct PlantOptions {
   bool new_plant = false;             // found it though some of its hosts have never answered
   std::string join;                   // the URL of a process that has the edition to start on
   std::filesystem::path credentials;  // needed to listen beyond loopback
+  bool no_shared_memory = false;      // links within a host use UDP too
+
+  // With it a router's core carries about 35 flows of 1080p50, and without it 4. It is off because it has run
+  // only on veth, lost most packets at 56 flows, and trebled muting on a host that stalls. Turn it on for a
+  // steady host whose routers are short of CPU for big pictures. See journal/kernel-forwarding.md.
+  bool kernel_forwarding = false;
 };
 
 struct ProcessOptions {

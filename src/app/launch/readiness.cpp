@@ -6,13 +6,12 @@
 #include <boost/json.hpp>
 #include <set>
 
+#include "app/launch/timing.h"
+
 namespace fabric::launch {
 namespace {
 
 namespace json = boost::json;
-
-constexpr auto kTimeToRun = 120s;
-constexpr auto kTimeToPlay = 15s;  // after which a destination that does not play is a matter for the status
 
 json::value fetch_json(http::BlockingClient& client, const std::string& target) {
   const http::Result result = client.send({.method = "GET", .target = target}, 3s);
@@ -52,20 +51,38 @@ bool awaits_foreign(const Plant& plant, const json::value& destination) {
                      [&](const json::key_value_pair& level) { return is_foreign(plant, level.value()); });
 }
 
+bool plays_anything(const json::value& destination) {
+  const json::object& active = destination.at("active").as_object();
+  return std::any_of(active.begin(), active.end(),
+                     [](const json::key_value_pair& level) { return level.value().is_string(); });
+}
+
 }  // namespace
 
-Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access) try {
+// A busy plant always has some take under way. Only one that was also awaited before is worth waiting for.
+Readiness readiness_of(const Plant& plant, const json::array& unsettled, const Readiness& before) {
+  Readiness found{Readiness::playing};
+  for (const json::value& destination : unsettled) {
+    const std::string name(text(destination, "name"));
+    found.unsettled.insert(name);
+    const bool is_new_take = before.stage == Readiness::running && !before.unsettled.contains(name) &&
+                             text(destination, "status") == "pending" && plays_anything(destination);
+    if (found.stage == Readiness::running || is_new_take || awaits_foreign(plant, destination)) continue;
+    found.stage = Readiness::running;
+    found.awaited = state_of(destination);
+  }
+  return found;
+}
+
+Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access,
+                        const Readiness& before) try {
   http::BlockingClient client(replica_url, access);
   const json::array processes = fetch_list(client, "/api/v1/nodes");
   for (const json::value& process : processes) {
     if (text(process, "status") != "alive") return {Readiness::starting, state_of(process)};
   }
   if (std::ranges::none_of(processes, leads)) return {Readiness::starting, "no replica leads"};
-  for (const json::value& destination :
-       fetch_list(client, "/api/v1/destinations?status=pending,marked,stale")) {
-    if (!awaits_foreign(plant, destination)) return {Readiness::running, state_of(destination)};
-  }
-  return {Readiness::playing, ""};
+  return readiness_of(plant, fetch_list(client, "/api/v1/destinations?status=pending,marked,stale"), before);
 } catch (const std::exception& error) {
   return {Readiness::starting, fmt::format("{}: {}", replica_url, error.what())};
 }
@@ -79,10 +96,10 @@ std::optional<std::string> ask_why_recovery_is_needed(const std::string& replica
 }
 
 Patience::Patience(TrueTime start, bool spans_hosts)
-    : spans_hosts_(spans_hosts), deadline_(spans_hosts ? TrueTime::max() : start + kTimeToRun) {}
+    : spans_hosts_(spans_hosts), deadline_(spans_hosts ? TrueTime::max() : start + timing::kTimeToRun) {}
 
 bool Patience::lasts(Readiness::Stage stage, TrueTime now) {
-  if (stage == Readiness::running) deadline_ = std::min(deadline_, now + kTimeToPlay);
+  if (stage == Readiness::running) deadline_ = std::min(deadline_, now + timing::kTimeToPlay);
   // Trouble on another host is no reason to stop this one's processes.
   return now < deadline_ || (spans_hosts_ && stage == Readiness::starting);
 }

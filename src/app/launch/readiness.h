@@ -1,6 +1,8 @@
 // Asks the replicas whether a plant that is starting plays yet.
 #pragma once
 
+#include <boost/json/array.hpp>
+#include <set>
 #include <string>
 
 #include "plant/plant.h"
@@ -16,11 +18,16 @@ struct Readiness {
   };  // running: all processes are alive, and one leads
 
   Stage stage = starting;
-  std::string awaited;  // what keeps it from the next stage
+  std::string awaited;              // what keeps it from the next stage
+  std::set<std::string> unsettled;  // destinations that are pending, marked or stale
 };
 
+// From the API's list of those.
+Readiness readiness_of(const Plant& plant, const boost::json::array& unsettled, const Readiness& before);
+
 // Destinations that want a foreign stream are not waited for, since it may start later.
-Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access);
+Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access,
+                        const Readiness& before);
 
 // Why that replica cannot lead until the operator acts, if it says so. This needs the admin's access.
 std::optional<std::string> ask_why_recovery_is_needed(const std::string& replica_url,

@@ -14,7 +14,9 @@
 #include <sstream>
 
 #include "app/launch/succession_messages.h"
+#include "app/launch/timing.h"
 #include "host/runtime/priority.h"
+#include "host/runtime/shared_memory.h"
 #include "host/runtime/tenure.h"
 #include "host/runtime/true_clock.h"
 #include "web/http/server.h"
@@ -22,9 +24,6 @@
 namespace fabric::launch {
 namespace {
 
-constexpr Nanos kTimeToWelcome = 5s;
-constexpr Nanos kPortLook = 1ms;
-constexpr Nanos kWatchLook = 10ms;
 constexpr Nanos kTimeToRestart = messages::kTimeToStart + 30s;
 
 runtime::LocalSocket knock(const std::filesystem::path& dir, const std::string& node) {
@@ -52,6 +51,15 @@ std::vector<std::string> running_nodes(const std::filesystem::path& dir) {
   return nodes;
 }
 
+// The ring has 8 or 12 frames of all that the node plays. So this holds what two planes bring in four or
+// more, for a successor that is kept waiting for a CPU.
+std::size_t relay_bytes(const ProcessOptions& options) {
+  std::error_code no_ring;
+  const std::uintmax_t ring =
+      std::filesystem::file_size(runtime::ring_path(options.plant.dir, options.name), no_ring);
+  return std::max<std::size_t>(messages::kLeastRelayBytes, no_ring ? 0 : ring);
+}
+
 // Returns whether the message has one. A process that is on air opens its own.
 bool keep_socket(runtime::LocalSocket::Message& message, bool wanted = true) {
   const auto name = messages::after(messages::kSocket, message.text);
@@ -63,6 +71,7 @@ bool keep_socket(runtime::LocalSocket::Message& message, bool wanted = true) {
 
 HandOverHooks hooks_of(runtime::Loop& loop) {
   return {.set_on_air = std::bind_front(&runtime::Loop::set_on_air, &loop),
+          .hand_off = std::bind_front(&runtime::Loop::hand_off, &loop),
           .write_hand_over = std::bind_front(&runtime::Loop::write_hand_over, &loop),
           .inherit = std::bind_front(&runtime::Loop::inherit, &loop),
           .name_of = std::bind_front(&runtime::Edges::name_of, &loop.edges()),
@@ -96,12 +105,14 @@ void check_succession(const ProcessOptions& options, const std::string& web_addr
 
 Inheritance::Inheritance(const ProcessOptions& options, Origin& origin) {
   const runtime::Descriptor file(runtime::checked(memfd_create("relay", MFD_CLOEXEC), "cannot have memory"));
-  runtime::checked(fallocate(file.get(), 0, 0, messages::kRelayBytes),
+  const std::size_t size = relay_bytes(options);
+  runtime::checked(ftruncate(file.get(), static_cast<off_t>(size)), "cannot have memory");
+  memory_ = runtime::map_shared(file.get(), size);
+  runtime::checked(fallocate(file.get(), 0, 0, static_cast<off_t>(size)),
                    "cannot have memory for the hand-over");
-  memory_ = std::make_unique<runtime::Mapping>(messages::kRelayBytes, MAP_SHARED | MAP_POPULATE, file.get());
   predecessor_.emplace(knock(options.plant.dir, options.name));  // only now: it hangs up on a silent caller
   predecessor_->send(messages::say(messages::kSucceed, std::to_string(Relay::kVersion)), file.get());
-  while (auto message = predecessor_->receive(kTimeToWelcome)) {
+  while (auto message = predecessor_->receive(timing::kTimeToWelcome)) {
     if (const auto cause = messages::after(messages::kRefused, message->text))
       throw std::runtime_error("cannot take over: " + *cause);
     keep_socket(*message);
@@ -154,7 +165,7 @@ std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
   watcher_ = std::jthread([this, &loop](const std::stop_token& stop) {
     runtime::run_in_turn();
     while (!stop.stop_requested() && !runtime::tenure::on_air()) {
-      if (!hear_last_message(kWatchLook)) continue;
+      if (!hear_last_message(timing::kWatchLook)) continue;
       return loop.post([this, &loop](LocalTime) {
         if (runtime::tenure::on_air() || !failure_.empty()) return;
         failure_ = "the running node has ended, or called the hand-over off";
@@ -170,13 +181,13 @@ std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
 void Inheritance::once_web_port_is_free(const std::function<void()>& open) try {
   watcher_ = {};
   // It has given up the node, so it can only be in the way by now.
-  if (!hear_last_message(kTimeToWelcome)) kill(predecessor_->peer(), SIGKILL);
+  if (!hear_last_message(timing::kTimeToWelcome)) kill(predecessor_->peer(), SIGKILL);
   // A server that has been stopped keeps its port for a moment.
-  for (Nanos waited{0};; waited += kPortLook) try {
+  for (Nanos waited{0};; waited += timing::kSuccessorPortLook) try {
       return open();
     } catch (const http::ListenError&) {
-      if (waited > kTimeToWelcome) throw;
-      std::this_thread::sleep_for(kPortLook);
+      if (waited > timing::kTimeToWelcome) throw;
+      std::this_thread::sleep_for(timing::kSuccessorPortLook);
     }
 } catch (const std::exception& error) {
   spdlog::error("plays, but serves no API: {}", error.what());
@@ -206,7 +217,7 @@ void restart_nodes(const RestartOptions& options) {
     std::int64_t frame = 0;
     pid_t pid = 0;
     std::istringstream(messages::after(messages::kPassed, answer->text).value_or("")) >> frame >> pid;
-    runtime::is_readable(old.get(), kTimeToWelcome);
+    runtime::is_readable(old.get(), timing::kTimeToWelcome);
     if (options.json) {
       std::cout << boost::json::object{{"name", node}, {"frame", frame}, {"pid", pid}} << std::endl;
     } else {

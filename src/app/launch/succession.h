@@ -63,7 +63,6 @@ class Door {
     runtime::Loop& loop;
     NodeRole& node;
     boost::asio::io_context& context;  // which must be stopped before this is destroyed
-    std::function<std::shared_ptr<const Plant>()> edition;
     std::function<void()> close_web_server;
   };
 

@@ -10,18 +10,16 @@
 #include <future>
 #include <variant>
 
-#include "app/launch/estimate.h"
 #include "app/launch/succession.h"
 #include "app/launch/succession_messages.h"
+#include "app/launch/timing.h"
 #include "host/runtime/priority.h"
+#include "host/runtime/shared_memory.h"
 #include "host/runtime/tenure.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::launch {
 namespace {
-
-constexpr Nanos kDoorLook = 10ms;
-constexpr Nanos kTimeToSpeak = 2s;
 
 // A copy of this process's own memory map would stall the machine's thread, so it is not forked.
 pid_t spawn(const Origin& origin) {
@@ -47,7 +45,7 @@ bool pass_new_sockets(const runtime::LocalSocket& successor) {
 }
 
 template <class Value>
-bool is_ready(const std::future<Value>& future, Nanos patience = kDoorLook) {
+bool is_ready(const std::future<Value>& future, Nanos patience = timing::kDoorLook) {
   return future.wait_for(patience) == std::future_status::ready;
 }
 
@@ -55,9 +53,9 @@ bool is_ready(const std::future<Value>& future, Nanos patience = kDoorLook) {
 
 // What the machine's thread tells the session's. It outlives whichever of them ends first.
 struct Door::Ending {
-  explicit Ending(int file) : memory(messages::kRelayBytes, MAP_SHARED | MAP_POPULATE, file) {}
+  Ending(int file, std::size_t size) : memory(runtime::map_shared(file, size)) {}
 
-  runtime::Mapping memory;
+  std::unique_ptr<runtime::Mapping> memory;
   std::promise<std::variant<FrameNumber, std::string>> outcome;
   std::promise<void> done;
   std::weak_ptr<Predecessor> predecessor;  // for the machine's thread
@@ -86,11 +84,9 @@ void Door::await_caller() {
 
 void Door::serve(const std::stop_token& stop) {
   const auto caller = listener_.accept();
-  const auto request = caller ? caller->receive(kTimeToSpeak) : std::nullopt;
+  const auto request = caller ? caller->receive(timing::kTimeToSpeak) : std::nullopt;
   if (!request) return;
   try {
-    if (may_carry_big_pictures(*around_.edition(), around_.edition()->process_ids.at(around_.options.name)))
-      throw std::runtime_error("a node that may carry pictures of 200 Mbit/s or more cannot hand over");
     caller->send(request->text == messages::kRestart ? restart(stop) : hand_over(stop, *caller, *request));
   } catch (const std::exception& error) {
     runtime::tenure::end_bequest();
@@ -103,12 +99,13 @@ std::string Door::restart(const std::stop_token& stop) {
   const pid_t pid = spawn(around_.origin);
   const runtime::Descriptor ended = runtime::watch_process(pid);
   try {
-    for (Nanos waited{0}; waited < messages::kTimeToStart && !stop.stop_requested(); waited += kDoorLook) {
+    for (Nanos waited{0}; waited < messages::kTimeToStart && !stop.stop_requested();
+         waited += timing::kDoorLook) {
       if (runtime::is_readable(ended.get()))
         throw std::runtime_error("the successor ended: see the node's log");
-      if (!runtime::is_readable(listener_.descriptor(), kDoorLook)) continue;
+      if (!runtime::is_readable(listener_.descriptor(), timing::kDoorLook)) continue;
       const auto caller = listener_.accept();
-      const auto request = caller ? caller->receive(kTimeToSpeak) : std::nullopt;
+      const auto request = caller ? caller->receive(timing::kTimeToSpeak) : std::nullopt;
       if (request && caller->peer() == pid) return hand_over(stop, *caller, *request);
       if (request) caller->send(messages::say(messages::kRefused, "it is being restarted already"));
     }
@@ -133,9 +130,9 @@ std::string Door::hand_over(const std::stop_token& stop, const runtime::LocalSoc
                             const runtime::LocalSocket::Message& request) {
   struct stat memory {};
   if (request.text != messages::say(messages::kSucceed, std::to_string(Relay::kVersion)) ||
-      fstat(request.file.get(), &memory) != 0 || std::cmp_not_equal(memory.st_size, messages::kRelayBytes))
+      fstat(request.file.get(), &memory) != 0 || std::cmp_less(memory.st_size, messages::kLeastRelayBytes))
     throw std::runtime_error("these two releases cannot hand over to each other");
-  const auto ending = std::make_shared<Ending>(request.file.get());
+  const auto ending = std::make_shared<Ending>(request.file.get(), memory.st_size);
   auto outcome = ending->outcome.get_future();
   const auto done = ending->done.get_future();
   welcome(successor);
@@ -152,14 +149,14 @@ std::string Door::hand_over(const std::stop_token& stop, const runtime::LocalSoc
     ending->done.set_value();
   };
   loop.post([ending, &loop, &node = around_.node, hooks = std::move(hooks)](LocalTime now) {
-    const auto front = std::make_shared<Predecessor>(node, Relay(ending->memory.bytes()), hooks, now);
+    const auto front = std::make_shared<Predecessor>(node, Relay(ending->memory->bytes()), hooks, now);
     ending->predecessor = front;
     loop.interpose(front);
   });
   for (bool gone = false; !is_ready(outcome);) {
     // The loop has ended, so nothing can be offered any more, and the caller's wait is all that is left.
     if (stop.stop_requested()) {
-      Relay(ending->memory.bytes()).close();
+      Relay(ending->memory->bytes()).close();
       return messages::say(messages::kRefused, "it was stopped");
     }
     pass_new_sockets(successor);  // as for a foreign stream that has just been connected
@@ -171,7 +168,7 @@ std::string Door::hand_over(const std::stop_token& stop, const runtime::LocalSoc
   const auto result = outcome.get();
   if (const auto* cause = std::get_if<std::string>(&result)) {
     // Unmapping takes milliseconds, so this thread is the last to let go.
-    while (ending.use_count() > 1 && !stop.stop_requested()) std::this_thread::sleep_for(kDoorLook);
+    while (ending.use_count() > 1 && !stop.stop_requested()) std::this_thread::sleep_for(timing::kDoorLook);
     throw std::runtime_error(*cause);
   }
   passed_ = true;

@@ -20,7 +20,7 @@ inline constexpr std::string_view kPassed = "passed ";    // the frame and the s
 inline constexpr std::string_view kRefused = "refused ";  // the cause
 
 inline constexpr std::string_view kTakeOverFlag = "--take-over";
-inline constexpr std::size_t kRelayBytes = 64 << 20;
+inline constexpr std::size_t kLeastRelayBytes = 64 << 20;
 inline constexpr Nanos kTimeToStart = 30s;  // for a successor to load the plant
 
 inline std::string say(std::string_view word, const std::string& text) { return std::string(word) + text; }

@@ -9,14 +9,17 @@
 #include "app/launch/access.h"
 #include "app/launch/children.h"
 #include "app/launch/edition.h"
+#include "app/launch/gateways.h"
 #include "app/launch/last_run.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
 #include "app/launch/occupants.h"
 #include "app/launch/placement.h"
 #include "app/launch/readiness.h"
+#include "app/launch/restarts.h"
 #include "app/launch/signals.h"
 #include "app/launch/succession.h"
+#include "app/launch/timing.h"
 #include "host/runtime/host_network.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/pin.h"
@@ -30,12 +33,6 @@ namespace {
 namespace fs = std::filesystem;
 namespace json = boost::json;
 using runtime::true_now;
-
-constexpr auto kLookInterval = 100ms;
-constexpr auto kTimeToTell = 10s;
-constexpr auto kPauseWhenEmpty = 500ms;  // between looks, with no process running here
-constexpr auto kTimeToSucceed = 1s;
-constexpr auto kTimeToLeave = 5s;  // for a process that is removed
 
 constexpr const char* kNewPlantHint =
     ". A new plant plays once each of its hosts has answered. To do without some, start the replicas' hosts "
@@ -67,7 +64,9 @@ std::vector<std::string> argv_of(const fs::path& program, const Process& process
   if (!options.credentials.empty()) add("--credentials", options.credentials.string());
   if (options.as_run_days && process.role == Role::registry) add("--as-run-days", *options.as_run_days);
   argv.emplace_back("--as-kept");
+  if (options.kernel_forwarding) argv.emplace_back("--kernel-forwarding");
   if (options.test_signal) argv.emplace_back("--test-signal");
+  if (options.no_shared_memory) argv.emplace_back("--no-shared-memory");
   if (options.json) argv.emplace_back("--json");
   return argv;
 }
@@ -97,24 +96,33 @@ class Supervisor {
         here_(processes_on(*plant_, options.host)),
         credentials_(credentials_for(*plant_, here_, options_.credentials)),
         layout_(*plant_, options_.base_port),
-        janitor_([this] { tidy(); }) {}
+        janitor_([this] { tidy(); }) {
+    if (options.restart) restarts_.emplace();
+  }
 
   void start(const UpNote& note) {
     check_no_log_is_left(options_, *plant_, here_);
     tidy();
-    for (const ProcessId id : here_) runtime::check_ports_free(*plant_, layout_, id);
+    if (spans_hosts_ && !plant_->edition.port_offsets.empty()) {
+      awaits_ports_until_ = true_now() + timing::kTimeToFreePorts;
+    } else {
+      for (const ProcessId id : here_) runtime::check_ports_free(*plant_, layout_, id);
+    }
     runtime::save_time_anchor(options_.dir);
+    if (const std::string moves = moved_ports(options_, *plant_); !moves.empty())
+      herald_.trouble("ports_moved", "Ports have moved: " + moves);
     keep_edition(options_.dir, *plant_, true);
     note.write();
     if (!spans_hosts_) fs::remove(restart_path(options_.dir));  // no lookout would keep it true
     if (options_.new_plant) note_not_new(options_.dir);
-    estimate_ = estimate(*plant_);
+    estimate_ = estimate(*plant_, !options_.no_shared_memory);
     check_buffers();
     cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
     spare_cpus_ = left_over(cpus_, runtime::allowed_cpus());
     free_cpu_ = cpu_to_leave_free(*plant_, here_, runtime::allowed_cpus());
     check_room();
     for (const ProcessId id : here_) start(id);
+    gateways_.follow(*plant_, host_, children_);
     write_whole(early_listing_path(options_), json::object{{"processes", listing_}});
     unheard_ = here_;
     if (plant_->edition.number() > 0) tell_edition();
@@ -123,17 +131,24 @@ class Supervisor {
   // False if asked to stop first, or if it must start again.
   bool await_playing() {
     Patience patience(true_now(), spans_hosts_);
-    const Nanos interval = spans_hosts_ ? readiness_interval(*plant_) : kLookInterval;
-    const std::size_t turns_to_tell = kTimeToTell / interval + 1;
+    const Nanos interval = spans_hosts_ ? readiness_interval(*plant_) : timing::kUpLook;
+    const std::size_t turns_to_tell = timing::kTimeToTell / interval + 1;
+    Readiness readiness{Readiness::starting};
     for (std::size_t turn = here_.front(); pause(interval) && !is_astray(); ++turn) {
       follow_edition();
       if (spans_hosts_) std::erase_if(unheard_, std::bind_front(&Supervisor::answers, this));
       const ProcessId replica = plant_->replicas[turn % plant_->replicas.size()];
-      const Readiness readiness =
-          ask_readiness(*plant_, url_of(replica), access_as(security::Rank::viewer, credentials_));
+      readiness =
+          ask_readiness(*plant_, url_of(replica), access_as(security::Rank::viewer, credentials_), readiness);
       for (const Children::Ending& ending : reap()) {
-        if (is_failed_start(ending)) throw std::runtime_error(ending.account);
-        report(ending);
+        if (tries_again(ending)) continue;
+        if (!is_failed_start(ending)) {
+          report(ending);
+          continue;
+        }
+        last_look_ = {};  // its port may be one that another host has kept
+        if (is_astray()) return false;
+        throw std::runtime_error(ending.account);
       }
       if (readiness.stage == Readiness::playing) return true;
       const auto awaited = [&] {
@@ -168,7 +183,7 @@ class Supervisor {
   void watch(double seconds) {
     const auto began = std::chrono::steady_clock::now();
     const std::chrono::duration<double> limit{seconds};
-    while ((seconds == 0 || std::chrono::steady_clock::now() - began < limit) && pause(kLookInterval) &&
+    while ((seconds == 0 || std::chrono::steady_clock::now() - began < limit) && pause(timing::kUpLook) &&
            !is_astray()) {
       follow_edition();
       for (const Children::Ending& ending : reap()) report(ending);
@@ -200,6 +215,15 @@ class Supervisor {
     return client.send({"GET", "/healthz"}, 1s).response.has_value();
   }
 
+  // A host that shares this one's address, and has no record of the kept ports, may hold one until it learns.
+  bool tries_again(const Children::Ending& ending) {
+    const auto id = plant_->process_ids.find(ending.name);
+    if (ending.clean || ending.killed || id == plant_->process_ids.end() || true_now() > awaits_ports_until_)
+      return false;
+    if (!restarts_) to_start_.push_back(id->second);
+    return true;
+  }
+
   // This host may be on air for hours while it waits for another.
   bool is_failed_start(const Children::Ending& ending) const {
     if (!spans_hosts_) return true;
@@ -211,12 +235,13 @@ class Supervisor {
   // Those that have ended for good. The door of a node's successor may open a moment after the node has gone.
   std::vector<Children::Ending> reap() {
     std::vector<Children::Ending> endings = children_.reap();
+    tend_gateways(endings);
     std::erase_if(endings, [&](const Children::Ending& ending) {
       const auto id = plant_->process_ids.find(ending.name);
       if (id == plant_->process_ids.end()) return ending.clean;
       if (plant_->processes[id->second].role != Role::node) return false;
       if (ending.clean || ending.killed)
-        awaiting_successor_.emplace_back(ending, true_now() + kTimeToSucceed);
+        awaiting_successor_.emplace_back(ending, true_now() + timing::kTimeToSucceed);
       return ending.clean || ending.killed;
     });
     std::erase_if(awaiting_successor_, [&](const auto& each) {
@@ -225,14 +250,38 @@ class Supervisor {
       endings.push_back(each.first);
       return true;
     });
+    if (restarts_) plan_restarts(*restarts_, endings);
     if (start_added()) update_listing();
     return endings;
+  }
+
+  // No gateway's failure may end the plant, even as it starts.
+  void tend_gateways(std::vector<Children::Ending>& endings) try {
+    std::erase_if(endings, [&](const Children::Ending& ending) {
+      if (!gateways_.note(ending, restarts_.has_value())) return false;
+      report(ending);
+      return true;
+    });
+    gateways_.start_due(program_, options_, children_);
+  } catch (const std::exception& error) {
+    cannot_follow(error);
+  }
+
+  // One that was asked to stop has not died.
+  void plan_restarts(Restarts& restarts, const std::vector<Children::Ending>& endings) {
+    for (const Children::Ending& ending : endings) {
+      const auto id = plant_->process_ids.find(ending.name);
+      if (!ending.clean && id != plant_->process_ids.end()) restarts.note_death(id->second, true_now());
+    }
+    for (const ProcessId id : restarts.take_due(true_now())) {
+      if (!plant_->processes[id].removed) to_start_.push_back(id);
+    }
   }
 
   // Only a host of a larger plant can have missed a change. It may have no process left to hear of one.
   bool is_astray() try {
     if (!spans_hosts_) return false;
-    const Nanos pause = children_.empty() ? kPauseWhenEmpty : lookout_.pause();
+    const Nanos pause = children_.empty() ? timing::kPauseWhenEmpty : lookout_.pause();
     if (true_now() < last_look_ + std::max(pause, look_interval_)) return false;
     const bool had_joined = lookout_.has_joined();
     const Lookout::Sighting sighting = lookout_.look(*plant_, Lookout::Later::confirmed);
@@ -299,12 +348,12 @@ class Supervisor {
     const auto before = std::exchange(plant_, std::move(next));
     const Delta processes = delta(before->processes, plant_->processes);
     layout_ = runtime::PortLayout(*plant_, options_.base_port);
-    estimate_ = estimate(*plant_);
+    estimate_ = estimate(*plant_, !options_.no_shared_memory);
     for (const ProcessId id : processes.removed) {
       const std::string& name = before->processes[id].name;
       // A replica stays for as long as the others need its vote.
       const bool votes = before->processes[id].role == Role::registry;
-      children_.dismiss(name, votes ? std::nullopt : std::optional(kTimeToLeave));
+      children_.dismiss(name, votes ? std::nullopt : std::optional(timing::kTimeToLeave));
       std::erase(to_start_, id);
       listing_.erase(
           std::remove_if(listing_.begin(), listing_.end(),
@@ -313,9 +362,10 @@ class Supervisor {
     }
     for (const ProcessId id : processes.added) {
       if (!host_.empty() && plant_->processes[id].host != host_) continue;
-      children_.dismiss(plant_->processes[id].name, kTimeToLeave);
+      children_.dismiss(plant_->processes[id].name, timing::kTimeToLeave);
       to_start_.push_back(id);
     }
+    gateways_.follow(*plant_, host_, children_);
     start_added();
     update_listing();
     tell_edition();
@@ -385,12 +435,17 @@ class Supervisor {
     const fs::path data = runtime::data_path(options_.dir, process.name);
     fs::create_directories(data);
     const pid_t pid = children_.start(process.name, argv, runtime::log_path(options_.dir, process.name));
-    listing_.push_back(json::object{{"name", process.name},
-                                    {"role", name_of(process.role)},
-                                    {"pid", pid},
-                                    {"argv", json::value_from(argv)},
-                                    {"url", url_of(id)},
-                                    {"data_dir", data.string()}});
+    json::object entry{{"name", process.name}, {"role", name_of(process.role)},
+                       {"pid", pid},           {"argv", json::value_from(argv)},
+                       {"url", url_of(id)},    {"data_dir", data.string()}};
+    const runtime::PanelPorts ports = layout_.panel_ports(*plant_, id);
+    for (const auto& [key, port] :
+         {std::pair{"swp08", ports.swp08}, {"videohub", ports.videohub}, {"tally", ports.tally}}) {
+      if (port) entry[key] = fmt::format("{}:{}", process.address, *port);
+    }
+    auto* listed = std::ranges::find_if(
+        listing_, [&](const json::value& each) { return each.at("name").as_string() == process.name; });
+    (listed != listing_.end() ? *listed : listing_.emplace_back(nullptr)) = std::move(entry);
   }
 
   // False if asked to stop.
@@ -427,13 +482,16 @@ class Supervisor {
   Lookout lookout_{*plant_, options_, credentials_};
   Nanos look_interval_ = readiness_interval(*plant_);  // at least
   TrueTime last_look_;
+  TrueTime awaits_ports_until_;
   std::shared_ptr<Plant> right_edition_;
   std::vector<std::pair<Children::Ending, TrueTime>> awaiting_successor_;
   std::vector<ProcessId> unheard_;   // of those that it began with: they have yet to answer
   std::vector<ProcessId> to_start_;  // once their forerunners of the same name have gone
+  std::optional<Restarts> restarts_;
   runtime::PortLayout layout_;
   Janitor janitor_;
   Children children_;
+  Gateways gateways_;
   Estimate estimate_;
   std::map<ProcessId, int> cpus_;
   std::vector<int> spare_cpus_;

@@ -7,8 +7,9 @@ namespace fabric::launch {
 
 struct UpOptions {
   PlantOptions plant;
-  std::string host;    // starts only the processes on this machine; empty means all
-  double seconds = 0;  // how long to play; 0 means until SIGINT or SIGTERM
+  std::string host;      // starts only the processes on this machine; empty means all
+  double seconds = 0;    // how long to play; 0 means until SIGINT or SIGTERM
+  bool restart = false;  // a process that dies
 };
 
 // Writes DIR/plant.json once the plant plays, and removes it on stopping. Throws, with the cause, if the

@@ -6,13 +6,13 @@
 #include <list>
 #include <set>
 
+#include "app/launch/timing.h"
 #include "host/runtime/layout.h"
 #include "web/api/plant_text.h"
 
 namespace fabric::launch {
 namespace {
 
-constexpr auto kTimeToAnswer = 500ms;
 constexpr int kFarthestShift = 16;  // sets of ports
 
 bool is_answer(const http::Result& result) { return result.response && result.response->status == 200; }
@@ -22,7 +22,9 @@ std::optional<Lineage> read_lineage(const std::string& text) try {
   const auto time = [&](const char* key) { return PlantTime{Nanos{body.at(key).as_int64()}}; };
   Lineage lineage{.made = time("made_ns"),
                   .recovered = time("recovered_ns"),
-                  .name = value_to<std::string>(body.at("name"))};
+                  .name = value_to<std::string>(body.at("name")),
+                  .ports = std::stoull(value_to<std::string>(body.at("ports")), nullptr, 16),
+                  .news = time("news_ns")};
   for (const boost::json::value& digest : body.at("digests").as_array())
     lineage.digests.push_back(std::stoull(value_to<std::string>(digest), nullptr, 16));
   if (!body.at("confirmed_ns").is_null()) lineage.confirmed = time("confirmed_ns");
@@ -44,7 +46,8 @@ std::vector<std::optional<Lineage>> ask_for_lineages(std::span<const std::string
       if (is_answer(result)) answers[i] = read_lineage(result.response->body);
       awaited = answers[i] && answers[i]->confirmed ? 0 : awaited - 1;
     };
-    clients.emplace_back(context, urls[i], access).send({"GET", api::kLineagePath}, done, kTimeToAnswer);
+    clients.emplace_back(context, urls[i], access)
+        .send({"GET", api::kLineagePath}, done, timing::kTimeToWitness);
   }
   while (awaited > 0 && context.run_one() > 0) continue;
   return answers;

@@ -15,6 +15,8 @@ struct Lineage {
   PlantTime recovered;                 // by force, or restored, when that last happened
   std::optional<PlantTime> confirmed;  // by a quorum; only a replica can say
   std::string name;
+  std::uint64_t ports = 0;  // its ports_tag
+  PlantTime news;           // the later of its host's last_restart and last_change
 };
 
 // Asks all at once, until one has a quorum's word or half a second has passed. Under another file, a port may

@@ -16,6 +16,8 @@ struct HandOverHooks {
   // Off air, a process sends nothing and reads no socket. One that has never been on air writes to no ring.
   std::function<void(bool)> set_on_air;
 
+  std::function<void(std::function<void()>)> hand_off = [](const auto& job) { job(); };  // as in Io
+
   // The runtime's own state. The second returns why it cannot be used, or nothing.
   std::function<std::string()> write_hand_over = [] { return std::string(); };
   std::function<std::string(const std::string&)> inherit = [](const std::string&) { return std::string(); };
@@ -40,6 +42,7 @@ class NodeFront : public Machine {
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override {
     node_.on_trunk(now, port, datagrams, hold);
   }
+  void pass_on() override { node_.pass_on(); }
   void on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) override {
     node_.on_clock(now, port, message, arrived);
   }
@@ -87,6 +90,12 @@ class Predecessor final : public NodeFront {
  private:
   enum class Step : std::uint8_t { copying, offering, lingering, failed, gone };
 
+  struct Batch {
+    PortId port;
+    Datagrams datagrams;
+    BufferHold hold;
+  };
+
   bool copy(const Relay::Record& record, Bytes bytes = {});  // returns whether the node is to have it too
   void send_state(LocalTime now, Relay::Kind kind);
   LocalTime play(LocalTime now);
@@ -96,6 +105,9 @@ class Predecessor final : public NodeFront {
 
   Step step_ = Step::copying;
   bool heard_ = false;  // the successor has begun to read
+  bool copies_by_jobs_ = false;
+  bool kept_up_;                  // as it began
+  std::vector<Batch> set_aside_;  // while an offer stands
   std::string cause_;
   LocalTime began_;
   LocalTime stepped_;

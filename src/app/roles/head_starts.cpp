@@ -1,16 +1,12 @@
 #include "app/roles/head_starts.h"
 
+#include "app/roles/timing.h"
 #include "control/codec.h"
 #include "control/timing.h"
 #include "node/core/cadence.h"
 #include "plant/timing.h"
 
 namespace fabric {
-namespace {
-
-constexpr Nanos kLongestPacket = 50ms;  // data has one a frame
-
-}  // namespace
 
 template <class Each>
 void HeadStarts::for_each_stream(const auto& flows, PlantTime captured, Each each) const {
@@ -26,10 +22,14 @@ void HeadStarts::for_each_stream(const auto& flows, PlantTime captured, Each eac
 void HeadStarts::on_notice(LocalTime now, const pb::HeadStart& start) {
   PlantTime captured = decode_time(start.captured_from());
   const Process& process = plant_->processes[self_];
-  if (!clock_.locked() || abs(captured - clock_.plant_time(now)) > timing::kHintLife + forwarder_.retention())
+  // One whose frame is long gone, as from a replica that was frozen, would fetch every backlog whole.
+  const Nanos age = clock_.plant_time(now) - captured;
+  if (!clock_.locked() || age > forwarder_.retention() + timing::kHintWait ||
+      -age > forwarder_.retention() + timing::kHintLife)
     return;
   // An offer begins with backfill, so it must reach into the past.
-  if (!start.offers().empty()) captured = std::min(captured, clock_.plant_time(now) - kLongestPacket);
+  if (!start.offers().empty())
+    captured = std::min(captured, clock_.plant_time(now) - timing::kLongestPacketTime);
   for_each_stream(start, captured, [&](StreamId stream, std::uint32_t first) {
     if (process.role == Role::router) forwarder_.join_early(now, stream, first);
   });

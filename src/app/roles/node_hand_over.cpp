@@ -5,6 +5,12 @@
 #include "control/hand_over_state.pb.h"
 
 namespace fabric {
+namespace {
+
+// Its file does not tell, since an edition that only changes link offsets has the same one.
+std::uint64_t identity_of(const Edition& edition) { return edition.digests.back() + edition.number(); }
+
+}  // namespace
 
 void NodeRole::write_clock_hand_over(LocalTime now, pb::ClockHandOver& out) const {
   const clock::HandOverState handed = clock().handed(now);
@@ -55,7 +61,7 @@ bool NodeRole::inherit_clock(LocalTime now, const pb::ClockHandOver& old) {
 }
 
 void NodeRole::write_hand_over(LocalTime now, pb::HandOverState& out, Revision settings_after) const {
-  out.set_edition(plant_->edition.digests.back());
+  out.set_edition(identity_of(plant_->edition));
   write_clock_hand_over(now, *out.mutable_clock());
   for (PortId port = 0; port < plant_->processes[self_].ports.size(); ++port)
     out.add_trunks(trunk_state(port));
@@ -74,11 +80,10 @@ void NodeRole::write_hand_over(LocalTime now, pb::HandOverState& out, Revision s
 }
 
 bool NodeRole::has_edition_of(const pb::HandOverState& old) const {
-  return old.edition() == plant_->edition.digests.back();
+  return old.edition() == identity_of(plant_->edition);
 }
 
 std::string NodeRole::shortfall(const pb::HandOverState& old) const {
-  if (edges_.has_threads()) return "an RTP output of 20,000 packets a second or more cannot be handed over";
   if (const auto destination = agent_.plays_worse_than(old))
     return fmt::format("\"{}\" would not play cleanly", plant_->destinations[*destination].name);
   for (const pb::SenderHandOver& sender : old.senders()) {
@@ -106,6 +111,23 @@ std::string NodeRole::inherit(LocalTime now, const pb::HandOverState& old) {
   return misplaced ? fmt::format("\"{}\" would slip", plant_->source_of(*misplaced).name) : "";
 }
 
+void NodeRole::fall_silent() {
+  flush_live();
+  edges_.halt_threads(true);
+}
+
+void NodeRole::rehearse() {
+  joins().set_rehearsing(true);
+  playout_.rehearse();
+  edges_.halt_threads(true);
+}
+
+void NodeRole::take_over() {
+  joins().set_rehearsing(false);
+  playout_.reopen_rings(*plant_, self_);
+  edges_.halt_threads(false);
+}
+
 // What it has captured so far goes nowhere, but stays in its backlog and its own feeds.
 bool NodeRole::take_up_sending(LocalTime now, const pb::HandOverState& old) {
   const auto behind = [&](const pb::SenderHandOver& sender) {
@@ -113,6 +135,7 @@ bool NodeRole::take_up_sending(LocalTime now, const pb::HandOverState& old) {
   };
   if (std::ranges::any_of(old.senders(), behind)) capture_.poll(now);
   flush_live();
+  big().send();
   for (const pb::SenderHandOver& sender : old.senders())
     capture_.go_back(sender.flow(), {sender.next_packet()});
   return edges_.take_up_sending(old);

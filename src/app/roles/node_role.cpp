@@ -45,6 +45,7 @@ void NodeRole::take_edition(LocalTime now, const Plant& plant) {
   frame_ends_.take_edition(plant);
   tight_routes_.take_edition(plant);
   playout_.take_edition(plant, self_);
+  agent_.follow_offsets();
   panel_.take_edition(plant, self_);
 
   std::erase_if(generators_, [&](const auto& each) { return plant.flows[each.first].removed; });
@@ -87,21 +88,22 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   const bool hurried = frame_ends_.due(now, anyway());
   if (tick || hurried) {
     if (clock().locked()) edges_.inputs().read_due(clock().plant_time(now));
-    capture_.poll(now);
+    capture_.poll(now, slots().may_wait() && !frame_ends_.any());
     frame_ends_.send(now, slots());
   }
-  const LocalTime big_due = capture_.poll_big(now);
   playout_.write_ahead().follow(now, gauge().recurring_stall(), gauge().longest_stall());
   playout_.set_strain(strain());
-  const LocalTime frame_due =
-      agent_.has_left() ? LocalTime::max() : playout_.poll(now, sends() ? anyway() : now, agent_);
+  const LocalTime frame_due = agent_.has_left()
+                                  ? LocalTime::max()
+                                  : playout_.poll(now, stalls().late(), sends() ? anyway() : now, agent_);
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);
-  const LocalTime restate_due = tight_routes_.poll(now);
-  const bool mending = feeds_.mending(now);
+  const LocalTime restate_due = tight_routes_.poll(now, clock().plant_time(now));
+  const bool mending =
+      feeds_.mending(now) && strain() < Strain::overloaded;  // which more wake-ups would add to
   if (tick || (mending && abs(now - repaired_) >= kMendingPeriod)) feeds_.repair(repaired_ = now);
   const PlantTime edge_due = clock().locked() ? edges_.next_due() : PlantTime::max();
-  return std::min({big_due, frame_due, agent_due, restate_due, head_starts_.poll(now), frame_ends_.next(now),
+  return std::min({frame_due, agent_due, restate_due, head_starts_.poll(now), frame_ends_.next(now),
                    mending ? repaired_ + kMendingPeriod : LocalTime::max(),
                    edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
 }

@@ -22,6 +22,7 @@ class NodeRole final : public Station, private MediaAccess {
   NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal, LocalTime now);
 
   Agent& agent() { return agent_; }
+  const edge::Inputs& inputs() const { return edges_.inputs(); }
   nmos_node::Panel& panel() { return panel_; }
 
   void take_edition(LocalTime now, const Plant& plant) override;
@@ -36,7 +37,9 @@ class NodeRole final : public Station, private MediaAccess {
   bool has_sources() const { return !plant_->processes[self_].flows.empty(); }
   using Station::ask_often;
   bool captures_steadily(LocalTime now) const { return capture_.is_steady(now); }
-  void send_what_waits() { flush_live(); }
+  void fall_silent();  // sends what waits, and halts the outputs that have threads
+  void play_on() { edges_.halt_threads(false); }
+  void rehearse();  // before the first poll
   void write_clock_hand_over(LocalTime now, pb::ClockHandOver& out) const;
   void write_hand_over(LocalTime now, pb::HandOverState& out, Revision settings_after) const;
   bool inherit_clock(LocalTime now, const pb::ClockHandOver& old);
@@ -46,11 +49,12 @@ class NodeRole final : public Station, private MediaAccess {
   std::string inherit(LocalTime now, const pb::HandOverState& old);  // likewise, what it had to put right
   bool take_up_sending(LocalTime now,
                        const pb::HandOverState& old);  // while still off air; false if it cannot now
-  void take_up_rings() { playout_.reopen_rings(*plant_, self_); }  // once on air
-  void leave_rehearsal() { edges_.copy_rehearsed(); }              // before its memory is freed
+  void take_over();                                    // once on air
+  void leave_rehearsal() { edges_.copy_rehearsed(); }  // before its memory is freed
 
  private:
   LocalTime work(LocalTime now, bool tick) override;
+  void on_confirmation(LocalTime /*now*/, PortId /*port*/, Run newest) override { feeds_.confirm(newest); }
   Input* open_input(FlowId flow);
 
   void hold(DestinationId destination, FlowId flow, FrameNumber from) override;
@@ -59,8 +63,17 @@ class NodeRole final : public Station, private MediaAccess {
   bool has_other_stream(DestinationId destination, FlowId flow, FrameNumber frame,
                         StreamTag named) const override;
   bool begun(DestinationId destination, FlowId flow, FrameNumber frame) const override;
+  bool is_secure(DestinationId destination, FlowId flow, FrameNumber frame) const override {
+    return feeds_.is_secure(now_, plant_->destinations[destination], flow, frame);
+  }
   FrameNumber next_frame(DestinationId destination) const override;
+  FrameNumber unwritten_from(DestinationId destination) const override {
+    return playout_.unwritten_from(now_, destination);
+  }
   Protection protection(DestinationId destination, FlowId flow) const override;
+  std::size_t loss_spells(FlowId flow, Plane plane) const override {
+    return feeds_.loss_spells(now_, flow, plane);
+  }
   PlaneSet carriers(DestinationId destination, FlowId flow) const override;
   bool has_unfit_plane(DestinationId destination, std::span<const FlowId> route) const override {
     return lone_planes_.leave_one(*plant_, paths(), destination, route);
@@ -68,7 +81,6 @@ class NodeRole final : public Station, private MediaAccess {
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
   bool is_swamped() const override { return strain() == Strain::swamped; }
   bool is_giving_up_a_plane() const override { return strain() == Strain::overloaded; }
-  bool keeps_losing_packets() const override { return feeds_.keeps_losing(now_); }
   Nanos write_ahead() const override { return playout_.write_ahead().promised(); }
   bool input_unprotected(FlowId flow) const override;
   InputTrouble input_trouble(FlowId flow) const override;

@@ -1,21 +1,12 @@
 #include "app/roles/hand_over.h"
+#include "app/roles/timing.h"
 
 namespace fabric {
 namespace {
 
-// The successor's slewed clock cannot stray from this one by more than 2 us in that time.
-constexpr Nanos kDialPeriod = 4ms;
-constexpr Nanos kBriefingPeriod = 100ms;
-constexpr Nanos kLongestHandOver = 20s;
-
 // The node is silent while an offer stands. The first is short beside any slot or write-ahead. Later ones
 // allow for a successor with thousands of destinations to read.
 constexpr std::array<Nanos, 8> kOfferLives{2ms, 2ms, 2ms, 3ms, 3ms, 3ms, 4ms, 4ms};
-constexpr Nanos kAnswerLook = 100us;
-constexpr Nanos kQuietEnough = 1500us;
-
-// Replicas write to this process until the successor's connections have replaced its own.
-constexpr Nanos kLingering = 500ms;
 
 Bytes bytes_of_text(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
@@ -24,18 +15,36 @@ Bytes bytes_of_text(std::string_view text) {
 }  // namespace
 
 Predecessor::Predecessor(NodeRole& node, Relay relay, HandOverHooks hooks, LocalTime now)
-    : NodeFront(node, relay, std::move(hooks)), began_(now) {}
+    : NodeFront(node, relay, std::move(hooks)), kept_up_(node.strain() < Strain::overloaded), began_(now) {}
 
+// Big pictures are copied by the threads that bring them, whose jobs have ended by the next poll.
 bool Predecessor::copy(const Relay::Record& record, Bytes bytes) {
-  const bool copies = heard_ && step_ <= Step::lingering && cause_.empty();
-  if (copies && !relay_.put(record, bytes)) cause_ = "the successor could not keep up";
+  if (heard_ && step_ <= Step::lingering && cause_.empty()) {
+    std::uint8_t* const room = relay_.add(record, bytes.size());
+    if (room == nullptr) {
+      cause_ = "the successor could not keep up";
+    } else if (step_ == Step::copying && record.kind == Relay::Kind::trunk && wire::is_big(bytes)) {
+      Copies copies(1);
+      copies.add(room, bytes);
+      hooks_.hand_off([copies = std::move(copies)] { copies.make(); });
+      copies_by_jobs_ = true;
+    } else {
+      std::ranges::copy(bytes, room);
+    }
+    const bool between_polls = record.kind == Relay::Kind::trunk || record.kind == Relay::Kind::edge;
+    if (!copies_by_jobs_ || step_ != Step::copying || !between_polls) relay_.publish();
+  }
   return step_ != Step::lingering && step_ != Step::gone;
 }
 
+// A picture's packets may go straight into the ring, which is the successor's from the moment that it takes
+// the baton.
 void Predecessor::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
-  if (copy({.kind = Relay::Kind::trunk, .now = now, .from = port, .number = datagrams.segment},
-           datagrams.bytes))
-    node_.on_trunk(now, port, datagrams, hold);
+  if (!copy({.kind = Relay::Kind::trunk, .now = now, .from = port, .number = datagrams.segment},
+            datagrams.bytes))
+    return;
+  step_ == Step::offering ? set_aside_.push_back({port, datagrams, hold})
+                          : node_.on_trunk(now, port, datagrams, hold);
 }
 
 void Predecessor::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) {
@@ -61,15 +70,15 @@ void Predecessor::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet, Ed
 
 LocalTime Predecessor::poll(LocalTime now) {
   if (step_ == Step::offering) await_answer(now);
-  if (step_ == Step::offering) return now + kAnswerLook;
+  if (step_ == Step::offering) return now + timing::kAnswerLook;
   if (step_ == Step::copying) return play(now);
   if (step_ == Step::failed) return node_.poll(now);
-  if (step_ == Step::lingering && abs(now - stepped_) >= kLingering) {
+  if (step_ == Step::lingering && abs(now - stepped_) >= timing::kLingering) {
     step_ = Step::gone;
     relay_.close();
     hooks_.on_done();
   }
-  return now + kBriefingPeriod;
+  return now + timing::kBriefingPeriod;
 }
 
 LocalTime Predecessor::play(LocalTime now) {
@@ -84,23 +93,23 @@ LocalTime Predecessor::play(LocalTime now) {
     hooks_.on_failed(cause_);
     hooks_.on_done();
   } else if (is_time_to_offer(now, wake)) {
-    node_.send_what_waits();
+    node_.fall_silent();
     hooks_.set_on_air(false);
     step_ = Step::offering;
     stepped_ = now;
     named_.reset();
     relay_.offer(++offers_);
     send_state(now, Relay::Kind::offer);
-    return now + kAnswerLook;
-  } else if (heard_ && node_.clock().locked() && abs(now - briefed_) >= kBriefingPeriod) {
+    return now + timing::kAnswerLook;
+  } else if (heard_ && node_.clock().locked() && abs(now - briefed_) >= timing::kBriefingPeriod) {
     send_state(now, Relay::Kind::briefing);
-  } else if (heard_ && abs(now - dialled_) >= kDialPeriod) {
+  } else if (heard_ && abs(now - dialled_) >= timing::kClockCopyPeriod) {
     dialled_ = now;
     handed_.Clear();
     node_.write_clock_hand_over(now, *handed_.mutable_clock());
     copy({.kind = Relay::Kind::slewed_clock, .now = now}, bytes_of_text(handed_.clock().SerializeAsString()));
   }
-  return wake;
+  return copies_by_jobs_ && named_ ? std::min(wake, now + timing::kPollBeforeOffer) : wake;
 }
 
 void Predecessor::send_state(LocalTime now, Relay::Kind kind) {
@@ -123,9 +132,11 @@ void Predecessor::send_state(LocalTime now, Relay::Kind kind) {
 void Predecessor::look_for_failure(LocalTime now) {
   if (relay_.successor() == Relay::Successor::failed) {
     cause_ = relay_.obstacle();
+  } else if (copies_by_jobs_ && kept_up_ && node_.strain() >= Strain::overloaded) {
+    cause_ = "the node fell behind while it copied its pictures: the host has too little CPU to spare";
   } else if (offers_ == kOfferLives.size()) {
     cause_ = "the successor took none of eight offers within a few milliseconds: the host may be too busy";
-  } else if (abs(now - began_) > kLongestHandOver) {
+  } else if (abs(now - began_) > timing::kLongestHandOver) {
     const std::string obstacle = heard_ ? relay_.obstacle() : "it has not started";
     cause_ = "the successor was not ready in 20 s" + (obstacle.empty() ? "" : ": " + obstacle);
   }
@@ -141,7 +152,7 @@ bool Predecessor::is_time_to_offer(LocalTime now, LocalTime wake) {
   }
   const FrameNumber frame = frame_now(now);
   if (!named_) named_ = frame + 1;
-  return frame > *named_ || (frame == *named_ && wake - now >= kQuietEnough);
+  return frame > *named_ || (frame == *named_ && wake - now >= timing::kQuietEnough);
 }
 
 void Predecessor::await_answer(LocalTime now) {
@@ -150,10 +161,14 @@ void Predecessor::await_answer(LocalTime now) {
   const bool stands = relay_.is_offered();
   if (relay_.is_taken()) {
     step_ = Step::lingering;
+    set_aside_.clear();
     hooks_.on_passed(frame_now(stepped_));
   } else if (!stands) {
     step_ = Step::copying;
     hooks_.set_on_air(true);
+    node_.play_on();
+    for (const Batch& each : std::exchange(set_aside_, {}))
+      node_.on_trunk(now, each.port, each.datagrams, each.hold);
   }
 }
 

@@ -19,19 +19,17 @@ Relay::Relay(MutableBytes memory)
     : shared_(*reinterpret_cast<Shared*>(memory.data())),
       queue_(memory.subspan(sizeof(Shared), (memory.size() - sizeof(Shared)) / kRecordUnit * kRecordUnit)) {}
 
-bool Relay::put(Record record, Bytes bytes) {
-  const std::uint64_t written = shared_.written.load(std::memory_order_relaxed);
-  const std::size_t room = room_for(bytes.size());
-  const std::size_t to_end = queue_.size() - written % queue_.size();
+std::uint8_t* Relay::add(Record record, std::size_t size) {
+  const std::size_t room = room_for(size);
+  const std::size_t to_end = queue_.size() - added_ % queue_.size();
   const std::size_t skipped = room > to_end ? to_end : 0;
-  if (written + skipped + room - shared_.read.load(std::memory_order_acquire) > queue_.size()) return false;
-  if (const Record wrap; skipped > 0) std::memcpy(&queue_[written % queue_.size()], &wrap, sizeof wrap);
-  std::uint8_t* const at = &queue_[(written + skipped) % queue_.size()];
-  record.size = bytes.size();
+  if (added_ + skipped + room - shared_.read.load(std::memory_order_acquire) > queue_.size()) return nullptr;
+  if (const Record wrap; skipped > 0) std::memcpy(&queue_[added_ % queue_.size()], &wrap, sizeof wrap);
+  std::uint8_t* const at = &queue_[(added_ + skipped) % queue_.size()];
+  record.size = size;
   std::memcpy(at, &record, sizeof record);
-  std::ranges::copy(bytes, at + sizeof record);
-  shared_.written.store(written + skipped + room, std::memory_order_release);
-  return true;
+  added_ += skipped + room;
+  return at + sizeof record;
 }
 
 std::optional<std::pair<Relay::Record, Bytes>> Relay::peek() {

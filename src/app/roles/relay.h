@@ -14,7 +14,7 @@ namespace fabric {
 // kVersion.
 class Relay {
  public:
-  static constexpr std::uint32_t kVersion = 6;
+  static constexpr std::uint32_t kVersion = 7;
 
   enum class Kind : std::uint32_t {
     wrap,
@@ -43,8 +43,9 @@ class Relay {
   // `memory` starts as zeros.
   explicit Relay(MutableBytes memory);
 
-  // For the old process. False if there is no room.
-  bool put(Record record, Bytes bytes = {});
+  // For the old process. Returns where the record's bytes are to go, or null if there is no room.
+  std::uint8_t* add(Record record, std::size_t size);
+  void publish() { shared_.written.store(added_, std::memory_order_release); }  // once all bytes are there
   void close() { shared_.closed = true; }
 
   // For the successor. The bytes are valid until pop().
@@ -81,6 +82,7 @@ class Relay {
 
   Shared& shared_;
   MutableBytes queue_;
+  std::uint64_t added_ = 0;
 };
 
 }  // namespace fabric

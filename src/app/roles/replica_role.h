@@ -37,7 +37,10 @@ class ReplicaRole final : public Station {
   void count(const CounterSink& sink) const override {
     Station::count(sink);
     registry_.count(sink);
+    if (count_panels) count_panels(sink);
   }
+
+  std::function<void(const CounterSink&)> count_panels;
 
  private:
   LocalTime work(LocalTime now, bool /*tick*/) override { return registry_.poll(now); }

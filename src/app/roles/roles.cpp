@@ -9,6 +9,7 @@
 #include "plant/prune.h"
 #include "web/api/handlers.h"
 #include "web/api/measure.h"
+#include "web/editions/auto_offsets.h"
 #include "web/editions/rejudge.h"
 #include "web/editions/routes.h"
 #include "web/editions/senders.h"
@@ -38,9 +39,10 @@ api::ProcessView view_of(const Plant& plant, ProcessId self, Io& io, const Stati
 
 using editions::Editions;
 
-web::Handler handler_of(api::Router routes, const api::ProcessView& view, Station& station) {
+web::Handler handler_of(api::Router routes, const api::ProcessView& view, Station& station,
+                        const editions::Hooks& hooks) {
   api::add_measure_route(routes, view, station.clock());
-  return api::make_handler(editions::with_own_edition(std::move(routes), view.plant), view.plant);
+  return api::make_handler(editions::with_own_edition(std::move(routes), view.plant, hooks), view.plant);
 }
 
 void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,
@@ -48,30 +50,39 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
   auto machine = std::make_unique<ReplicaRole>(plant, self, io, options, now);
   ReplicaRole& replica = *machine;
   role.machine = std::move(machine);
-  role.editions->follow_with({.take_up = std::bind_front(&Station::take_edition, &replica)});
+  editions::Drafts& drafts = role.editions->drafts();
+  const auto notice = std::make_shared<editions::AdvanceNotice>(replica.registry(), io, drafts);
+  replica.registry().on_edition_notice(std::bind_front(&editions::AdvanceNotice::on_message, notice));
+  const auto auto_offsets = std::make_shared<editions::AutoOffsets>(replica.registry(), io, drafts, *notice);
+  auto_offsets->take_edition(now, plant);
+  role.editions->follow_with({.take_up = [&replica, auto_offsets](LocalTime time, const Plant& edition) {
+    replica.take_edition(time, edition);
+    auto_offsets->take_edition(time, edition);
+  }});
   replica.registry().on_edition(std::bind_front(&Editions::adopt, role.editions.get()));
   replica.registry().learn_restarts(options.hooks.last_restart);
   replica.registry().on_restored(options.hooks.tidy);
-  editions::rejudge_changes(replica.registry(), io, now);
+  editions::rejudge_changes(replica.registry(), io, drafts, now);
   const auto worker = std::make_shared<api::Background>();
   role.worker = worker;
-  const auto make = [self, &io, &replica, &editions = *role.editions,
-                     threads = options.web_context != nullptr, hooks = options.hooks, url_of = options.url_of,
-                     in_background = worker->poster(),
-                     relay = api::Relay{options.web_context, options.as_admin}](const Plant& edition) {
-    api::ProcessView view = view_of(edition, self, io, replica);
-    view.threads = threads;
-    view.url_of = url_of;
-    view.sender_on_air = editions::sender_on_air;
-    view.in_background = in_background;
-    api::Router routes =
-        api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
-          editions::add_routes(router, front, editions, hooks);
-          nmos_node::add_settings_api(router, front);
-          api::add_measure_route(router, view, replica.clock(), relay);
-        });
-    return api::make_handler(std::move(routes), edition);
-  };
+  const auto make =
+      [self, &io, &replica,
+       editor = editions::Editor{replica.registry().wake(now), *role.editions, *notice, options.hooks},
+       threads = options.web_context != nullptr, url_of = options.url_of, in_background = worker->poster(),
+       relay = api::Relay{options.web_context, options.as_admin}](const Plant& edition) {
+        api::ProcessView view = view_of(edition, self, io, replica);
+        view.threads = threads;
+        view.url_of = url_of;
+        view.sender_on_air = editions::sender_on_air;
+        view.in_background = in_background;
+        api::Router routes =
+            api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
+              editions::add_routes(router, front, editor);
+              nmos_node::add_settings_api(router, front);
+              api::add_measure_route(router, view, replica.clock(), relay);
+            });
+        return api::make_handler(std::move(routes), edition);
+      };
   role.web = nmos::mount([&registrar = replica.registrar()] { return nmos::registry_routes(registrar); },
                          plant, per_edition(*role.editions, options.web_context, make));
 }
@@ -86,10 +97,13 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
                               std::bind_front(&Agent::leave, &node.agent())});
   node.agent().keep_aired_in(options.aired);
   node.agent().on_edition = std::bind_front(&Editions::offer, role.editions.get());
-  role.web = per_edition(*role.editions, options.web_context, [self, &io, &node](const Plant& edition) {
-    const api::ProcessView view = view_of(edition, self, io, node);
-    return handler_of(api::node_routes(view, node.agent()), view, node);
-  });
+  role.web = per_edition(
+      *role.editions, options.web_context, [self, &io, &node, hooks = options.hooks](const Plant& edition) {
+        api::ProcessView view = view_of(edition, self, io, node);
+        view.count_flows = std::bind_front(&edge::Inputs::count_flows, &node.inputs());
+        view.count_destinations = std::bind_front(&Agent::count_destinations, &node.agent());
+        return handler_of(api::node_routes(view, node.agent()), view, node, hooks);
+      });
   if (options.web_context == nullptr) return;
   role.web = nmos_node::serve({{plant, options.url_of},
                                self,
@@ -106,20 +120,21 @@ void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, con
   auto router = std::make_unique<RouterRole>(plant, self, io, now);
   role.editions->follow_with({.take_up = std::bind_front(&Station::take_edition, router.get())});
   router->heartbeat().on_edition = std::bind_front(&Editions::offer, role.editions.get());
-  role.web =
-      per_edition(*role.editions, options.web_context, [self, &io, &station = *router](const Plant& edition) {
-        const api::ProcessView view = view_of(edition, self, io, station);
-        return handler_of(api::process_routes(view), view, station);
-      });
+  role.web = per_edition(*role.editions, options.web_context,
+                         [self, &io, &station = *router, hooks = options.hooks](const Plant& edition) {
+                           const api::ProcessView view = view_of(edition, self, io, station);
+                           return handler_of(api::process_routes(view), view, station, hooks);
+                         });
   role.machine = std::move(router);
 }
 
 }  // namespace
 
 void keep_what_is_needed(Plant& plant, ProcessId self) {
-  if (plant.processes[self].role == Role::registry) return;
-  share_flows(plant);
-  prune(plant, self, first_catalog_digest(plant));
+  if (plant.processes[self].role != Role::registry) return prune(plant, self, first_catalog_digest(plant));
+  plant.edition.catalog = catalog_digest(plant);
+  plant.edition.first_catalog = first_catalog_digest(plant);
+  plant.edition.first_fingerprint = fingerprint(plant);
 }
 
 RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now,

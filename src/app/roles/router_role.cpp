@@ -32,6 +32,9 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
     forwarder().prefetch_for(stream);
   };
   const ClockStamp::Gate gate = clock().gate_in(now, port);
+  const bool copy =
+      !datagrams.bytes.empty() && wire::TrunkKind{datagrams.bytes.front()} == wire::TrunkKind::copy;
+  const auto sent_by = [&](const Run& run) { return copy ? forwarder().kernel().has_sent(run) : 0; };
   receive(now, port, datagrams, expect, [&](std::span<Run> runs, bool live) {
     for (Run& run : runs) {
       if (!gate.open()) {
@@ -44,9 +47,9 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
       } else if (!live) {
         forwarder().forward_backlog(now, run, hold);
       } else if (kept) {
-        forwarder().forward_live(run);
+        forwarder().forward_live(run, sent_by(run));
       } else {
-        forwarder().pass_live(now, run);
+        forwarder().pass_live(now, run, sent_by(run));
       }
     }
   });
@@ -56,6 +59,11 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
   if (queued_bytes_ < kMostQueuedBytes) return;
   queued_bytes_ = 0;
   forget_early(now);
+}
+
+void RouterRole::on_confirmation(LocalTime now, PortId port, Run newest) {
+  clock().gate_in(now, port).pass(newest.stamp);
+  forwarder().forward_confirmation(now, newest);
 }
 
 void RouterRole::on_control(LocalTime now, ProcessId from, std::string_view message) {
@@ -82,7 +90,7 @@ void RouterRole::follow_drain(LocalTime now, bool drained) {
 
 void RouterRole::count(const CounterSink& sink) const {
   Station::count(sink);
-  sink("packets_received", packets_received_);
+  sink("packets_received", packets_received_ + forwarder().kernel().packets_unseen());
   sink("packets_unwanted", packets_unwanted_);
 }
 

@@ -20,6 +20,7 @@ class RouterRole final : public Station {
 
  private:
   LocalTime work(LocalTime now, bool tick) override;
+  void on_confirmation(LocalTime now, PortId port, Run newest) override;
   void follow_drain(LocalTime now, bool drained);
 
   Heartbeat heartbeat_;

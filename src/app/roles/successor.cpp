@@ -1,38 +1,21 @@
 #include "app/roles/hand_over.h"
+#include "app/roles/timing.h"
 #include "plant/timing.h"
 
 namespace fabric {
-namespace {
-
-constexpr Nanos kRehearsalLook = 1ms;
-constexpr Nanos kReadyLook = 100us;
-constexpr Nanos kPlayingLook = 250us;
-constexpr Nanos kLongestCopying = 30s;  // the old process has died, if it has not closed the relay by then
-
-// The old process's own wake-up stands for one that the node wanted less than this before it.
-constexpr Nanos kSameWakeUp = 1ms;
-
-// Besides the backlog time. It covers what neighbours restate, and the time for which a clock's stamps may go
-// unconfirmed, so that the successor has itself watched over all that its word will confirm.
-constexpr Nanos kTrial = 500ms;
-
-// A clock's bound narrows for a few seconds, and audio from another clock may depend on that.
-constexpr Nanos kTimeToNarrow = 8s;
-constexpr Nanos kAsNarrow = 1us;
-
-}  // namespace
 
 Successor::Successor(NodeRole& node, Relay relay, HandOverHooks hooks, LocalTime now)
     : NodeFront(node, relay, std::move(hooks)), began_(now), clock_differed_(now), output_differed_(now) {
   // If the plant changes meanwhile, the hand-over fails. Replicas offer an edition until it is taken up.
   on_edition_ = std::exchange(node_.agent().on_edition, nullptr);
+  node_.rehearse();
   relay_.set_successor(Relay::Successor::rehearsing);
 }
 
 // While it rehearses, the node lives in the old process's time, so it is never ahead of what it has been
 // given.
 LocalTime Successor::poll(LocalTime now) {
-  const bool last = relay_.closed() || abs(now - began_) > kLongestCopying;
+  const bool last = relay_.closed() || abs(now - began_) > timing::kLongestCopying;
   while (step_ <= Step::playing) {
     const auto next = relay_.peek();
     if (!next) break;
@@ -48,14 +31,14 @@ LocalTime Successor::poll(LocalTime now) {
     hooks_.on_done();
   }
   if (step_ == Step::alone) return node_.poll(now);
-  if (step_ == Step::playing) return std::min(node_.poll(now), now + kPlayingLook);
-  return now + (relay_.successor() == Relay::Successor::ready ? kReadyLook : kRehearsalLook);
+  if (step_ == Step::playing) return std::min(node_.poll(now), now + timing::kPlayingLook);
+  return now + (relay_.successor() == Relay::Successor::ready ? timing::kReadyLook : timing::kRehearsalLook);
 }
 
 // A longer gap is a stall or a step, which the old process saw as one too.
 void Successor::catch_up(LocalTime then) {
-  while (wake_ < then - kSameWakeUp && then - wake_ < kHelloInterval)
-    wake_ = std::max(node_.poll(wake_), wake_ + kReadyLook);
+  while (wake_ < then - timing::kSameWakeUp && then - wake_ < kHelloInterval)
+    wake_ = std::max(node_.poll(wake_), wake_ + timing::kReadyLook);
 }
 
 void Successor::replay(LocalTime now, const Relay::Record& record, Bytes bytes) {
@@ -121,13 +104,15 @@ bool Successor::study(LocalTime then) {
 }
 
 std::string Successor::obstacle(LocalTime then) {
-  const Nanos trial = kTrial + backlog_time(node_.plant());
+  const Nanos trial = timing::kSuccessorTrial + backlog_time(node_.plant());
   if (abs(then - clock_differed_) < trial) return "its clock does not keep step with the running node's";
   if (abs(then - output_differed_) < trial) return shortfall_.empty() ? "it has only just begun" : shortfall_;
   const std::optional<Nanos> bound = node_.clock().handed(then).bound;
-  const bool wider = handed_.clock().has_bound() && bound > Nanos{handed_.clock().bound()} + kAsNarrow;
-  return wider && node_.has_sources() && abs(then - began_) < kTimeToNarrow ? "its clock is still settling"
-                                                                            : "";
+  const bool wider =
+      handed_.clock().has_bound() && bound > Nanos{handed_.clock().bound()} + timing::kAsNarrow;
+  return wider && node_.has_sources() && abs(then - began_) < timing::kTimeToNarrow
+             ? "its clock is still settling"
+             : "";
 }
 
 void Successor::answer(LocalTime now, const Relay::Record& offer) {
@@ -137,7 +122,7 @@ void Successor::answer(LocalTime now, const Relay::Record& offer) {
   step_ = Step::playing;
   began_ = now;
   hooks_.set_on_air(true);
-  node_.take_up_rings();
+  node_.take_over();
   node_.agent().on_edition = std::move(on_edition_);
   hooks_.on_passed(frame_now(offer.now));
 }

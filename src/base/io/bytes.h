@@ -30,7 +30,7 @@ template <bool kToWrite = false>
   asm volatile("");  // or GCC finds that a function of prefetches does nothing, and drops its calls
   const auto* bytes = static_cast<const std::uint8_t*>(start);
   for (std::size_t at = 0; at < size; at += kCacheLine) __builtin_prefetch(bytes + at, kToWrite);
-  if (size > 0) __builtin_prefetch(bytes + size - 1, kToWrite);
+  if (size > 0) __builtin_prefetch(bytes + (size - 1), kToWrite);  // one byte at null is allowed
 }
 
 }  // namespace fabric

@@ -16,7 +16,11 @@ using PortId = std::uint32_t;  // an index into one process's ports
 inline constexpr FlowId kNoFlow = ~FlowId{0};
 
 inline constexpr std::size_t kMaxProcesses = 4096;
-inline constexpr std::size_t kMaxPorts = 64;       // a router keeps a flow's subscribers in one word
+inline constexpr std::size_t kMaxPorts = 64;  // a router keeps a flow's subscribers in one word
+
+using PortMask = std::uint64_t;
+constexpr PortMask port_bit(PortId port) { return PortMask{1} << port; }
+
 inline constexpr std::size_t kMaxFlows = 1 << 19;  // the width of a trunk label
 inline constexpr std::size_t kMaxLevels = 18;      // video, 16 audio levels and data
 

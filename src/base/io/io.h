@@ -16,6 +16,9 @@
 namespace fabric {
 
 struct Plant;
+namespace wire {
+struct TableRow;
+}
 
 // A trunk has two lanes. `urgent` wakes the receiver. `live` waits for its next wake-up, whatever the cause.
 enum class Lane : std::uint8_t { live, urgent };
@@ -59,6 +62,14 @@ struct HostTime {
   Nanos offset{0};  // TAI by the host, less this process's oscillator. It changes only when the host steps
 };
 
+// The table by which the kernel forwards big flows, if there is one, and the ports by which it can take and
+// send them. See base/wire/forwarding_table.h.
+struct KernelOffer {
+  wire::TableRow* rows = nullptr;
+  PortMask in = 0;
+  PortMask out = 0;
+};
+
 // Calls one step of the machine's on a thread that keeps time to microseconds, and sends what that step
 // packs. The step runs only while this is not locked, and soon after each unlock.
 class Metronome {
@@ -99,6 +110,9 @@ class Io {
   // For a job that reads only what on_trunk has just been given, which stays valid for it. It may outlast the
   // call, but on a node has ended before any call other than on_trunk, on_edge and pass_on.
   virtual void hand_off(std::function<void()> job) { std::exchange(job, nullptr)(); }
+
+  // For a router. The kernel heeds the table for this long.
+  virtual KernelOffer renew_kernel_forwarding(Nanos /*lease*/) { return {}; }
 
   // A PTP message. With a nonzero `token`, Machine::on_clock_sent later says when it left.
   virtual void send_clock(PortId port, Bytes message, std::uint32_t token) = 0;
@@ -179,7 +193,13 @@ class Io {
   // Whether this process's web server has requests that it has yet to read.
   virtual bool holds_requests() const { return false; }
 
+  // The same for the fullest CPU on which the kernel forwards for this process, with that work counted.
+  virtual double kernel_share() const { return 0; }
+
   virtual HostTime host_time() { return {}; }
+
+  // How long the machine has been at work on the call that was given this reading.
+  virtual Nanos worked_since(LocalTime /*reading*/) const { return 0ns; }
 
   // For the test signal generator alone: the true time of a recent reading of the oscillator.
   virtual TrueTime true_time(LocalTime reading) const = 0;

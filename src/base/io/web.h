@@ -52,6 +52,8 @@ struct Response {
   // WebSocket. Otherwise what is sent continues the body, as server-sent events do.
   std::function<void(std::shared_ptr<Stream>)> on_stream;
   std::function<void(std::string message)> on_message;  // from a WebSocket's client
+
+  std::shared_ptr<const std::string> shared_body;  // in place of `body`, for one that many clients are sent
 };
 
 // Called once, from any thread. It is given a function so that the body is built off the machine's thread.

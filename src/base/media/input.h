@@ -18,7 +18,11 @@ class Input {
  public:
   virtual ~Input() = default;
 
-  virtual bool picture(FrameNumber /*frame*/, TrueTime /*captured*/, MutableBytes /*out*/) { return false; }
+  // Returns its size. Only a compressed one may leave some of `out` unused.
+  virtual std::size_t picture(FrameNumber /*frame*/, TrueTime /*captured*/, MutableBytes /*out*/) {
+    return 0;
+  }
+
   virtual bool samples(SampleNumber /*first*/, TrueTime /*captured*/, MutableBytes /*out*/) { return false; }
 
   // Writes a whole RFC 8331 payload, with its 8-byte header, and returns its size.

@@ -8,6 +8,7 @@ namespace fabric {
 // Gravest first. Each says what its detail is.
 enum class InputFault : std::uint8_t {
   none,
+  not_intra,          // it is compressed, and cannot be cut on every frame
   wrong_sampling,     // its pictures are not 4:2:2 of 8 or 10 bits
   wrong_picture,      // a SentPicture
   wrong_sample_rate,  // in Hz
@@ -15,6 +16,9 @@ enum class InputFault : std::uint8_t {
   wrong_rate,         // the RTP ticks between its pictures
   wrong_type,         // the payload type that it sends
   unreadable,         // its packets are not of the level's essence
+  no_parameter_sets,  // its frames name one that it has not sent
+  oversized_frame,    // the Mbit/s that its largest frame needs
+  malformed_frame,    // all its packets came, and do not make one picture
   filtered,           // the IPv4 address that its packets come from, which no leg states
   unrelated,          // to its picture, but by arrival, which its source does not accept
   stranger,           // likewise, which the registry does not show to be its registered sender

@@ -17,8 +17,10 @@ enum class Mark : std::uint8_t {
   clock_bound = 6,        // it is from another clock, and the bounds do not prove one sample
   out_of_step = 7,        // it is a foreign stream, which its timestamps put out of step with the picture
   other_stream = 8,       // its spare input carried another stream than the one that its route names
+  oversized = 9,          // it is compressed, and the level has no room for this frame
+  no_such_channels = 10,  // since a change to the plant, its flow's channels do not fill it
 };
-inline constexpr Mark kLastMark = Mark::other_stream;
+inline constexpr Mark kLastMark = Mark::no_such_channels;
 
 constexpr std::string_view describe(Mark mark) {
   constexpr std::string_view kTexts[] = {"",
@@ -29,12 +31,14 @@ constexpr std::string_view describe(Mark mark) {
                                          "its clock was not confirmed in time",
                                          "the clocks' bounds are wider than one sample",
                                          "it is out of step with another foreign stream",
-                                         "its input has another stream than the one that was routed"};
+                                         "its input has another stream than the one that was routed",
+                                         "its frames are larger than the destination's max_bit_rate allows",
+                                         "its source's channels no longer fit it"};
   return kTexts[static_cast<std::size_t>(mark)];
 }
 
 // Of the unmarked levels of one frame.
-enum class Alignment : std::uint8_t { none = 0, proven = 1, assumed = 2 };
+enum class Alignment : std::uint8_t { none = 0, proven = 1, assumed = 2, bounded = 3 };
 
 // How many planes deliver a flow.
 enum class Protection : std::uint8_t { none, single, both };

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/io/bytes.h"
-#include "base/io/ids.h"
+#include "base/io/channels.h"
 #include "base/media/mark.h"
 #include "base/time/rate.h"
 
@@ -15,6 +15,8 @@ struct OutputLevel {
   FlowId flow = kNoFlow;
   Mark mark = Mark::none;
   Bytes bytes;  // pixel groups, samples or an RFC 8331 payload; black, silent or empty when marked
+  std::optional<ChannelRange> channels = {};  // that its route names
+  bool mapped = false;  // the bytes are not the flow's own, so another output of it may have others
 };
 
 struct OutputFrame {
@@ -23,6 +25,7 @@ struct OutputFrame {
   PlantTime due;  // it may be handed over before this
   Alignment alignment = Alignment::none;
   std::span<const OutputLevel> levels;
+  Nanos within{0};  // the most by which the levels can be apart, if they are `bounded`
 };
 
 }  // namespace fabric

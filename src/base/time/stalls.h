@@ -21,9 +21,10 @@ class Stalls {
 
   // A stall that began in a sleep is longer than the wake-up is late.
   void begin_turn(LocalTime now) {
-    if (now <= expected_ || now - expected_ < kShortest) return;
-    note(now, now - expected_ + std::min(now - expected_, sleep_) / 2);
+    late_ = now > expected_ ? now - expected_ : 0ns;
+    if (late_ >= kShortest) note(now, late_ + std::min(late_, sleep_) / 2);
   }
+  Nanos late() const { return late_; }  // this turn's wake-up
 
   void note(LocalTime now, Nanos late) {
     if (late < kShortest || late > kLongest) return;
@@ -55,6 +56,7 @@ class Stalls {
   std::array<Stall, kMost> stalls_{};
   LocalTime expected_ = LocalTime::max();
   Nanos sleep_{0};
+  Nanos late_{0};
 };
 
 }  // namespace fabric

@@ -21,11 +21,14 @@
 
 namespace fabric::wire {
 
-enum class TrunkKind : std::uint8_t { live = 1, backlog = 2, control = 3 };
+// A `copy` is never on the wire: see by_kernel.h.
+enum class TrunkKind : std::uint8_t { live = 1, backlog = 2, control = 3, copy = 5 };
 
 // The last datagram of some live media may have a cue for its kind, which tells the receiver when to act.
 constexpr bool is_cue(TrunkKind kind) { return kind == TrunkKind{4} || kind >= TrunkKind{0x80}; }
-constexpr bool is_live(TrunkKind kind) { return kind == TrunkKind::live || is_cue(kind); }
+constexpr bool is_live(TrunkKind kind) {
+  return kind == TrunkKind::live || is_cue(kind) || kind == TrunkKind::copy;
+}
 
 // The kind's bits are 1, owing 1, slot 6. The last that a link will carry for now is 4. The datagram ends
 // with `owed_from`.
@@ -54,6 +57,11 @@ struct Cue {
 
 using StreamId = std::uint32_t;
 using RunStamp = std::array<std::uint8_t, 11>;
+
+// A stamp with these bits set says nothing of confirmation, for or against. See clock/stamp.h.
+inline constexpr std::size_t kFlawsAt = 8;
+inline constexpr std::uint8_t kWithheld = 0b1110'1000;
+constexpr bool is_withheld(const RunStamp& stamp) { return (stamp[kFlawsAt] & kWithheld) == kWithheld; }
 
 inline constexpr std::size_t kKindBytes = 1;
 inline constexpr std::size_t kRunLabelBytes = 9 + sizeof(RunStamp);
@@ -160,15 +168,17 @@ inline bool read_runs(Bytes body, std::size_t stream_count, Run*& out) {
     if (word >> kStreamShift >= stream_count || size == 0 || label + size > rest.size() ||
         (tagged && tag == kUntagged))
       return false;
-    *out = {.data = &rest[label],
-            .stream = word >> kStreamShift,
-            .first = get32(&rest[4]),
-            .packet_bytes = static_cast<std::uint16_t>(word % kBigBit),
-            .big = (word & kBigBit) != 0,
-            .count = count,
-            .tag = tag};
-    std::memcpy(out->stamp.data(), &rest[label - sizeof(RunStamp)], sizeof(RunStamp));
-    ++out;
+    // Field by field: GCC builds a whole Run on the stack, and then waits for those stores to copy it.
+    Run& run = *out++;
+    run.data = &rest[label];
+    run.stream = word >> kStreamShift;
+    run.first = get32(&rest[4]);
+    run.packet_bytes = word % kBigBit;
+    run.datagram_bytes = 0;
+    run.big = (word & kBigBit) != 0;
+    run.count = count;
+    std::memcpy(run.stamp.data(), &rest[label - sizeof(RunStamp)], sizeof(RunStamp));
+    run.tag = tag;
     rest = rest.subspan(label + size);
   }
   if (out == start + 1 && kKindBytes + body.size() < 1 << 15)
@@ -186,7 +196,8 @@ inline std::size_t read_train(Datagrams batch, std::size_t stream_count, Run& tr
     return 0;
   const std::uint8_t* const first = batch.bytes.data();
   const std::size_t packet_bytes = get32(first + kKindBytes) % kBigBit;
-  const bool plain = TrunkKind{*first} == TrunkKind::live || TrunkKind{*first} == TrunkKind::backlog;
+  const bool plain = TrunkKind{*first} == TrunkKind::live || TrunkKind{*first} == TrunkKind::backlog ||
+                     TrunkKind{*first} == TrunkKind::copy;
   const bool tagged = first[kKindBytes + 8] == 0;
   const std::size_t head = kKindBytes + kRunLabelBytes + (tagged ? kTagBytes : 0);
   if (!plain || first[kKindBytes + (tagged ? 9 : 8)] != 1 || packet_bytes <= head ||

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <cmath>
 #include <stdexcept>
 
 #include "host/oscillator/oscillator.h"
@@ -98,7 +99,17 @@ void FaultInjector::refresh(TrueTime now) {
     const Port& end = plant_->processes[self_].ports[port];
     inlets_[port].way = ways_[way_from(end.peer, end.link)];
     inlets_[port].ptp_aware = links_[end.link].ptp_aware;
+    inlets_[port].spared =
+        inlets_[port].way.impairment == Impairment{} && std::ranges::none_of(faults_, [&](const Held& held) {
+          return held.fault.kind <= FaultKind::partition && !held.fault.control_only &&
+                 held.fault.covers(end.peer, self_);
+        });
   }
+}
+
+bool FaultInjector::spares(PortId port, TrueTime now) {
+  if (now >= ways_until_) refresh(now);
+  return inlets_[port].spared;
 }
 
 // Both lanes share one queue.
@@ -114,11 +125,11 @@ TrueTime FaultInjector::cross(const Impairment& impairment, TrueTime sent) {
 }
 
 Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams,
-                            std::size_t bytes) {
+                            std::size_t bytes, TrueTime* own_last) {
   if (sent >= ways_until_) refresh(sent);
   Inlet& inlet = inlets_[port];
   const auto& [impairment, cut, queue] = inlet.way;
-  TrueTime& last = inlet.last[static_cast<std::size_t>(traffic)];
+  TrueTime& last = own_last != nullptr ? *own_last : inlet.last[static_cast<std::size_t>(traffic)];
   if (cut) return {.at = std::max(last, sent)};
 
   const bool waits = queue && traffic != Traffic::clock;

@@ -40,8 +40,13 @@ class FaultInjector {
   void add(const Fault& fault);
 
   // For traffic that reaches this process. `sent` is when it left its sender: on loopback, when it came.
-  Passage pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams, std::size_t bytes = 0);
+  // Traffic that is read out of turn with the rest of its kind keeps its order by an `own_last` arrival.
+  Passage pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams, std::size_t bytes = 0,
+               TrueTime* own_last = nullptr);
   std::optional<ControlPassage> pass_control(ProcessId from, TrueTime sent);  // none: dropped
+
+  // Whether what comes by that port is unharmed, and no fault that is held will harm it.
+  bool spares(PortId port, TrueTime now);
 
   // Starts and ends this process's clock and essence faults. Call it at each wake-up, before reading the
   // oscillator; it is cheap until next_change().
@@ -65,6 +70,7 @@ class FaultInjector {
   struct Inlet {  // all that a datagram needs, in one place
     Way way;
     bool ptp_aware = false;
+    bool spared = false;
     std::array<TrueTime, 3> last{};  // by traffic
   };
   struct Hop {  // of a control path toward this process

@@ -6,6 +6,7 @@
 #include <boost/asio/write.hpp>
 
 #include "host/runtime/control_frame.h"
+#include "host/runtime/timing.h"
 
 namespace fabric::runtime {
 namespace {
@@ -16,7 +17,6 @@ using boost::system::error_code;
 constexpr std::size_t kMaxGreetingBytes = 256;
 constexpr std::size_t kReadBytes = 16 << 10;
 constexpr std::size_t kKeptBytes = 1 << 20;
-constexpr auto kGreetingTime = 2s;
 
 // A peer whose machine lost power sends no reset. Giving up soon also avoids TCP's long retry intervals.
 constexpr int kUnacknowledgedMs = 2'000;
@@ -44,7 +44,7 @@ void ControlConnection::dial(const asio::ip::tcp::endpoint& to, const std::strin
 }
 
 void ControlConnection::limit_time() {
-  deadline_.expires_after(kGreetingTime);
+  deadline_.expires_after(timing::kGreetingTime);
   deadline_.async_wait([self = shared_from_this()](error_code) {
     if (!self->trusted_) self->close();
   });

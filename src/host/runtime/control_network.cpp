@@ -8,12 +8,15 @@
 #include <boost/asio/post.hpp>
 #include <mutex>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/control_connection.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/tenure.h"
+#include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 #include "host/runtime/worker.h"
 #include "host/runtime/worker_pool.h"
+#include "plant/pedigree.h"
 #include "plant/record.h"
 
 namespace fabric::runtime {
@@ -24,8 +27,6 @@ using asio::ip::tcp;
 using boost::system::error_code;
 using security::TcpSocket;
 
-constexpr auto kRedialTime = 40ms;
-constexpr auto kTrustPeriod = 2s;
 constexpr std::chrono::days kTimeToRenew{30};
 constexpr std::size_t kMaxUngreeted = 1024;
 
@@ -120,7 +121,7 @@ class ControlNetwork::Exchange {
   }
 
   // Each end sends this first. Messages name things by their positions in the plant's tables, so both ends
-  // must have the same first edition.
+  // must have the same first edition, on the same ports.
   std::string greeting(ProcessId from, ProcessId to) const {
     return fmt::format("fabric-control 1 {:08x} {} {}", fingerprint_, from, to);
   }
@@ -141,7 +142,7 @@ class ControlNetwork::Exchange {
   void accept() {
     if (!acceptor_) return;
     acceptor_->async_accept(asio::make_strand(worker_.context()), [this](error_code error, TcpSocket socket) {
-      if (error) return after(kRedialTime, [this] { accept(); });  // such as too many open files
+      if (error) return after(timing::kRedialTime, [this] { accept(); });  // such as too many open files
       if (ungreeted_ < kMaxUngreeted && !(tls_ && waited_too_long(socket))) {
         connect(std::move(socket), std::nullopt)->accept();
       } else {
@@ -166,7 +167,7 @@ class ControlNetwork::Exchange {
     }
     if (const bool lapses = security::life_left(tls_) < kTimeToRenew; !lapses_.exchange(lapses) && lapses)
       spdlog::warn("the plant's certificate has under 30 days left: see `fabric credentials --renew`");
-    after(kTrustPeriod, [this, version] { watch_trust(version); });
+    after(timing::kTrustPeriod, [this, version] { watch_trust(version); });
   }
 
   bool is_replica(ProcessId id) const { return plant_->processes[id].role == Role::registry; }
@@ -198,7 +199,7 @@ class ControlNetwork::Exchange {
         connections_[**peer].reset();
         if (is_replica(self_) && is_replica(**peer)) receiver_(**peer, true_now(), {});
       }
-      if (dialled) after(kRedialTime, [this, to = *dialled] { dial(to); });
+      if (dialled) after(timing::kRedialTime, [this, to = *dialled] { dial(to); });
     };
     return std::make_shared<ControlConnection>(security::Socket(std::move(socket), tls_),
                                                ControlConnection::Handlers{on_message, on_close});
@@ -269,7 +270,7 @@ class ControlNetwork::Exchange {
 
   const Plant* plant_;
   std::shared_ptr<const Plant> edition_ = keep_alive(*plant_);
-  std::uint32_t fingerprint_ = fingerprint(*plant_);
+  std::uint32_t fingerprint_ = fingerprint(*plant_) ^ static_cast<std::uint32_t>(ports_tag(plant_->edition));
   ProcessId self_;
   PortLayout layout_;
   security::Tls tls_;
@@ -280,7 +281,7 @@ class ControlNetwork::Exchange {
   bool dialling_ = tenure::on_air();
   std::atomic<bool> lapses_ = false;
 
-  std::mutex outbox_mutex_;
+  LendingMutex outbox_mutex_;
   std::vector<Outgoing> outbox_;
   bool sending_ = false;  // the thread will look at the outbox again
   std::atomic<std::uint64_t> sent_, unconnected_, overflowed_, made_, refused_;

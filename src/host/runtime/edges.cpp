@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 #include "plant/networks.h"
 
@@ -11,7 +12,6 @@ namespace {
 constexpr std::size_t kMaxPacketBytes = 9216;  // more than ST 2110-10's extended limit
 constexpr int kMaxBatchesAtOnce = 64;
 constexpr std::uint64_t kScatter = 0x9E37'79B9'7F4A'7C15;  // 2^64 over the golden ratio
-constexpr Nanos kStillSending = 500ms;  // longer than any frame, in which every essence sends
 
 auto& outlet_of(auto& sender, const EdgeAddress& to) {
   return to.plane == Plane::red ? sender.front() : sender.back();
@@ -66,7 +66,7 @@ void Edges::rejoin(const EdgePort& at) {
   for (const auto& [id, member] : groups_) {
     if (member.at.address != at.address || member.at.plane != at.plane || unjoined_.contains(id)) continue;
     const Membership& own = members.emplace_back(&sockets_.at(id), membership(member.at)).second;
-    if (true_now() < member.heard + kStillSending)
+    if (true_now() < member.heard + timing::kStillSending)
       held.push_back(hold_group({own.group, own.interface, member.sender}));
   }
   if (!held.empty()) {

@@ -3,7 +3,7 @@
 #include <malloc.h>
 #include <sys/mman.h>
 
-#include "host/runtime/priority.h"
+#include "host/runtime/resident.h"
 
 namespace fabric::runtime {
 namespace {
@@ -16,11 +16,10 @@ char* heap_page_at(char* address) { return address - reinterpret_cast<std::uintp
 
 // None of this advice changes what a page holds, so it may race with the allocator.
 void keep_heap_ahead(const std::stop_token& stop, char* ready) {
-  run_in_turn();
   for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) {
     char* const end = heap_page_at(static_cast<char*>(sbrk(0)));
     if (ready < end) madvise(ready, end - ready, MADV_HUGEPAGE);
-    for (; ready < end; ready += kHeapPage) madvise(ready, kHeapPage, MADV_POPULATE_WRITE);
+    for (; ready < end; ready += kHeapPage) touch_pages(ready, kHeapPage);
     ready = end;
   }
 }

@@ -1,11 +1,10 @@
 #include "host/runtime/host_clock.h"
 
+#include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::runtime {
 namespace {
-
-constexpr Nanos kAskPeriod = 100ms;
 
 // The kernel's figure for an error that nobody has estimated. phc2sys leaves `esterror` at this.
 constexpr Nanos kNoEstimate = 16s;
@@ -38,7 +37,7 @@ HostTime HostClock::read(const HostClockSpec& spec) {
   const TrueTime now = true_now();
   const Nanos to_true = realtime_to_true();
   if (now < ask_at_ && to_true == realtime_to_true_) return known_;
-  ask_at_ = now + kAskPeriod;
+  ask_at_ = now + timing::kHostClockLook;
   realtime_to_true_ = to_true;
   timex status{};
   const int state = adjtimex(&status);

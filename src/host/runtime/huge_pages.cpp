@@ -4,6 +4,9 @@
 #include <functional>
 #include <utility>
 
+#include "host/runtime/priority.h"
+#include "host/runtime/resident.h"
+
 namespace fabric::runtime {
 namespace {
 
@@ -44,6 +47,7 @@ HugePages::~HugePages() { std::pmr::set_default_resource(nullptr); }
 void HugePages::make_ready() {
   const std::scoped_lock lock(mutex_);
   ready_ = expected_;
+  real_time_ = sched_getscheduler(0) == SCHED_RR;
   changed_.notify_one();
 }
 
@@ -74,6 +78,7 @@ std::size_t HugePages::wanted() const {
 }
 
 // While large blocks come and go, as big pictures' feeds do, what is free will soon be needed again.
+// The reserve is a long job for a process that is only starting, so it must not hold up others' media.
 void HugePages::keep(const std::stop_token& stop) {
   const auto short_of_pages = [this] { return wanted() > touched_; };
   std::unique_lock lock(mutex_);
@@ -81,17 +86,19 @@ void HugePages::keep(const std::stop_token& stop) {
          !stop.stop_requested()) {
     if (const std::uint64_t frees = large_frees_; changed_.wait_for(lock, stop, patience_, short_of_pages)) {
       const std::size_t from = std::exchange(touched_, touched_ + kTouchedAtOnce);
+      if (real_time_) run_in_real_time(from < ready_ ? Urgency::control : Urgency::media);
       lock.unlock();
-      madvise(&bytes_[from], kTouchedAtOnce, MADV_POPULATE_WRITE);
+      touch_pages(&bytes_[from], kTouchedAtOnce);
       lock.lock();
     } else if (frees == large_frees_) {
+      if (real_time_) run_in_real_time(Urgency::media);
       give_back(lock);
     }
   }
 }
 
 // Free extents are taken for the while, so that the lock need not be held through the system calls.
-void HugePages::give_back(std::unique_lock<std::mutex>& lock) {
+void HugePages::give_back(std::unique_lock<LendingMutex>& lock) {
   large_frees_ = 0;
   const std::size_t kept = wanted();
   const std::size_t top = extents_.top();

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/extents.h"
 #include "host/runtime/mapping.h"
 
@@ -21,7 +22,8 @@ class HugePages final : private std::pmr::memory_resource {
   explicit HugePages(std::size_t expected = 0, std::chrono::milliseconds patience = std::chrono::seconds(10));
   ~HugePages() override;
 
-  // Until this is called, only what is in use is made ready.
+  // Until this is called, only what is in use is made ready. If the caller is in real time, so is that other
+  // thread from then on: see touch_pages.
   void make_ready();
   void await_ready();
 
@@ -31,17 +33,18 @@ class HugePages final : private std::pmr::memory_resource {
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
   std::size_t wanted() const;  // bytes that should be touched
   void keep(const std::stop_token& stop);
-  void give_back(std::unique_lock<std::mutex>& lock);
+  void give_back(std::unique_lock<LendingMutex>& lock);
 
   Mapping mapping_;
   MutableBytes bytes_;
   std::size_t expected_;
   std::chrono::milliseconds patience_;
-  std::mutex mutex_;
+  LendingMutex mutex_;
   std::condition_variable_any changed_;
   Extents extents_;
   std::size_t ready_ = 0;
   std::size_t touched_ = 0;
+  bool real_time_ = false;
   std::uint64_t large_frees_ = 0;  // since memory was last given back
   std::jthread keeper_;
 };

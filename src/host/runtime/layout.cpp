@@ -4,6 +4,7 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <cassert>
 #include <map>
 #include <random>
 #include <set>
@@ -12,6 +13,7 @@
 #include "host/runtime/system.h"
 #include "plant/describe.h"
 #include "plant/networks.h"
+#include "plant/panels.h"
 #include "plant/record.h"
 #include "plant/units.h"
 
@@ -64,6 +66,22 @@ std::map<InputPort, FlowId> input_ports(const Plant& plant) {
   return ports;
 }
 
+// On any host.
+std::set<std::uint32_t> stated_ports(const Plant& plant, const PortLayout& layout) {
+  std::set<std::uint32_t> ports;
+  const auto add = [&](std::uint32_t first, std::size_t count) {
+    for (std::uint32_t port = first; first != 0 && port < first + count; ++port) ports.insert(port);
+  };
+  for (const auto& [input, flow] : input_ports(plant)) add(input.port, 1);
+  for (const ProcessId id : present(plant.processes))
+    add(plant.processes[id].first_port, layout.set_count(id) * kChannels);
+  if (const PanelSpec* spec = plant.panels.get()) {
+    for (const auto& port : {spec->swp08_port, spec->videohub_port, spec->tally_port})
+      add(port.value_or(0), plant.replicas.size());
+  }
+  return ports;
+}
+
 std::set<std::string> addresses_of(const Process& process) {
   std::set<std::string> addresses{process.address};
   for (const Plane plane : kPlanes) addresses.insert(interface_in(process, plane).address);
@@ -89,10 +107,25 @@ std::vector<Descriptor> claim_ports(int base, int count) {
 
 }  // namespace
 
-PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : sets_(plant.processes.size()) {
+PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port, bool only_stated)
+    : sets_(plant.processes.size()) {
+  const auto deal = [&](ProcessId process, std::size_t set) {
+    const std::vector<std::uint32_t>& kept = plant.edition.port_offsets;
+    const std::uint32_t offset = lots_.size() < kept.size() ? kept[lots_.size()] : port_count_;
+    lots_.push_back({process, set, offset});
+    port_count_ = std::max<std::size_t>(port_count_, offset + lots_.back().size());
+    return base_port + offset;
+  };
   const auto give = [&](ProcessId process, std::size_t sets) {
-    for (; sets_[process].size() < sets; port_count_ += kChannels)
-      sets_[process].push_back(base_port + port_count_);
+    while (sets_[process].size() < sets) sets_[process].push_back(deal(process, sets_[process].size()));
+  };
+  // Only replicas use theirs. But a removed process has no role, and the ports after its own must stay put.
+  const PanelSpec* spec = plant.panels.get();
+  if (spec != nullptr && (spec->swp08_port || spec->videohub_port || spec->tally_port))
+    panel_pairs_.resize(sets_.size());
+  const auto give_pair = [&](ProcessId process) {
+    if (!panel_pairs_.empty() && panel_pairs_[process] == 0)
+      panel_pairs_[process] = deal(process, Lot::kPair);
   };
   std::map<std::pair<ProcessId, ProcessId>, std::size_t> links_between;
   for (const Link& link : plant.links) link_sets_.push_back(links_between[std::minmax(link.a, link.b)]++);
@@ -104,14 +137,99 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : sets_(plan
       if (port.link < first.links) give(id, link_sets_[port.link] + 1);
     }
   }
+  for (ProcessId id = 0; id < first.processes; ++id) give_pair(id);
   for (LinkId id = first.links; id < plant.links.size(); ++id) {
-    for (const ProcessId end : {plant.links[id].a, plant.links[id].b}) give(end, link_sets_[id] + 1);
+    for (const ProcessId end : {plant.links[id].a, plant.links[id].b}) {
+      give(end, link_sets_[id] + 1);
+      give_pair(end);
+    }
   }
-  for (ProcessId id = 0; id < sets_.size(); ++id) give(id, 1);
+  for (ProcessId id = 0; id < sets_.size(); ++id) {
+    give(id, 1);
+    give_pair(id);
+  }
   if (base_port == 0 || base_port + port_count_ > 65'536) {
     throw std::invalid_argument(fmt::format("the plant needs {} ports, so its base port must be from 1 to {}",
                                             port_count(), 65'536 - static_cast<int>(port_count())));
   }
+  if (std::ranges::any_of(plant.processes, &Process::first_port)) move_stated_blocks(plant, only_stated);
+}
+
+std::vector<std::uint32_t> PortLayout::inherit(const Plant& former, const Plant& file,
+                                               std::uint16_t base_port) {
+  assert(file.edition.number() == 0 && file.edition.port_offsets.empty());
+  std::map<std::pair<std::string_view, std::size_t>, std::uint32_t> had;
+  for (const PortLayout was(former, 1, true); const Lot& lot : was.lots_)
+    had[{former.processes[lot.process].name, lot.set}] = lot.offset;
+
+  const PortLayout in_order(file, base_port);
+  std::vector<Lot> lots = in_order.lots_;
+  std::set<std::uint32_t> taken = stated_ports(file, in_order);
+  const auto take = [&](const Lot& lot) {
+    for (std::uint32_t i = 0; i < lot.size(); ++i) taken.insert(base_port + lot.offset + i);
+  };
+  const auto is_free = [&](const Lot& lot) {
+    return taken.lower_bound(base_port + lot.offset) ==
+           taken.lower_bound(base_port + lot.offset + lot.size());
+  };
+  std::vector<Lot*> added;
+  for (Lot& lot : lots) {
+    if (const auto old = had.find({file.processes[lot.process].name, lot.set}); old != had.end()) {
+      lot.offset = old->second;
+      take(lot);
+    } else {
+      added.push_back(&lot);
+    }
+  }
+  if (std::ranges::equal(lots, in_order.lots_, {}, &Lot::offset, &Lot::offset)) return {};
+
+  for (Lot* lot : added) {
+    if (!is_free(*lot)) lot->offset = 0;
+    while (!is_free(*lot)) ++lot->offset;
+    take(*lot);
+  }
+  std::vector<std::uint32_t> offsets(lots.size());
+  std::ranges::transform(lots, offsets.begin(), &Lot::offset);
+  return offsets;
+}
+
+void PortLayout::move_stated_blocks(const Plant& plant, bool only_stated) {
+  std::map<std::pair<std::string_view, std::uint32_t>, ProcessId> owners;  // by host and port
+  for (const ProcessId id : present(plant.processes)) {
+    const Process& process = plant.processes[id];
+    if (only_stated && process.first_port == 0) continue;
+    const auto claim = [&](std::uint32_t first, std::size_t count) {
+      if (first + count > 65'536)
+        throw std::invalid_argument(fmt::format("the ports of \"{}\" would go past 65535", process.name));
+      for (std::uint32_t port = first; port < first + count; ++port) {
+        if (const auto [owner, free] = owners.try_emplace({process.host, port}, id); !free) {
+          throw std::invalid_argument(
+              fmt::format(R"("{}" and "{}" would both have port {}: give one another `port`)",
+                          plant.processes[owner->second].name, process.name, port));
+        }
+      }
+    };
+    for (std::size_t set = 0; set < sets_[id].size(); ++set) {
+      if (process.first_port != 0) sets_[id][set] = process.first_port + set * kChannels;
+      claim(sets_[id][set], kChannels);
+    }
+    if (!panel_pairs_.empty() && process.role == Role::registry) claim(panel_pairs_[id], 2);
+  }
+}
+
+PanelPorts PortLayout::panel_ports(const Plant& plant, ProcessId process) const {
+  if (panel_pairs_.empty() || plant.processes[process].role != Role::registry) return {};
+  const auto neighbours = std::ranges::count_if(plant.replicas, [&](ProcessId other) {
+    return other < process && share_host(plant.processes[other], plant.processes[process]);
+  });
+  const auto choose = [&](std::optional<std::uint16_t> stated,
+                          std::uint32_t own) -> std::optional<std::uint16_t> {
+    if (!stated) return std::nullopt;
+    return *stated == kPortByLayout ? own : *stated + neighbours;
+  };
+  return {choose(plant.panels->swp08_port, sets_[process][0] + 2),
+          choose(plant.panels->videohub_port, panel_pairs_[process]),
+          choose(plant.panels->tally_port, panel_pairs_[process] + 1)};
 }
 
 std::string PortLayout::url(const Plant& plant, ProcessId process, bool tls) const {
@@ -143,6 +261,11 @@ void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId pr
   for (const std::uint16_t port : {layout.http_port(process), layout.control_port(process)}) {
     if (sets_held == 0) try_port(SOCK_STREAM, {user.address, port}, user.name);
   }
+  const PanelPorts panels = sets_held == 0 ? layout.panel_ports(plant, process) : PanelPorts{};
+  for (const std::optional<std::uint16_t>& port : {panels.swp08, panels.videohub, panels.tally}) {
+    if (port) try_port(SOCK_STREAM, {user.address, *port}, user.name);
+  }
+  if (panels.tally) try_port(SOCK_DGRAM, {user.address, *panels.tally}, user.name);
   for (const std::string& address : addresses_of(user)) {
     for (std::size_t i = sets_held * kChannels; i < layout.set_count(process) * kChannels; ++i) {
       const std::uint16_t port = layout.udp_port(process, i / kChannels, static_cast<Traffic>(i % kChannels));

@@ -1,11 +1,16 @@
 #include "host/runtime/links.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <cstring>
 #include <thread>
 
-#include "base/wire/trunk.h"
+#include "base/wire/by_kernel.h"
 #include "host/runtime/host_network.h"
+#include "host/runtime/tenure.h"
+#include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 #include "plant/networks.h"
 
@@ -23,16 +28,6 @@ constexpr int kMaxReceivesAtOnce = 512;
 // What is received is handed over in parts of about this size. They are then still in the cache, and a node,
 // which keeps none of them, needs no more memory after a stall.
 constexpr std::size_t kPartBytes = 128 << 10;
-
-// A rate that fills the socket's buffer in this time, which is two slots.
-constexpr Nanos kTorrentFills = 20ms;
-constexpr Nanos kRateWindow = 40ms;
-constexpr Nanos kTorrentDrainPeriod = 500us;
-
-// A replica that vets a change binds an added process's ports for a moment, and may be vetting a resend of
-// it.
-constexpr Nanos kPortPatience = 2s;
-constexpr Nanos kPortLook = 10ms;
 
 constexpr Traffic kTraffic[] = {Traffic::live, Traffic::urgent, Traffic::clock};
 
@@ -55,14 +50,15 @@ Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, Fault
       relays_(plant.processes[self].role == Role::router),
       pool_(kPoolBytes),
       clock_batch_(kMaxClockBytes) {
-  for (Nanos waited{0};; waited += kPortLook) {
+  for (Nanos waited{0};; waited += timing::kPortLook) {
     try {
       take_edition(plant, self, layout);
+      if (!tenure::on_air()) deepen_trunks();  // as far as the running node has
       return;
     } catch (const std::system_error& error) {
-      if (error.code() != std::errc::address_in_use || waited >= kPortPatience) throw;
+      if (error.code() != std::errc::address_in_use || waited >= timing::kPortPatience) throw;
     }
-    std::this_thread::sleep_for(kPortLook);
+    std::this_thread::sleep_for(timing::kPortLook);
   }
 }
 
@@ -97,10 +93,23 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
       const Address address(host, layout.udp_port(port.peer, layout.set_of(port.link), traffic));
       neighbour.addresses[index(traffic)] = address;
       socket(neighbour.group, traffic).ports[address.key()] = neighbours_.size();
+      socket(neighbour.group, Traffic::live).ports[address.key()] = neighbours_.size();  // by a kernel
     }
     neighbours_.push_back(neighbour);
     if (!key_.empty()) seals_.emplace_back(key_, port.link, self, port.peer);
   }
+  if (pipes_) pipes_->take_edition(plant, self, layout);
+}
+
+int Links::use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell) {
+  pipes_.emplace(
+      bell, [this](PortId port, TrueTime came, const PipeReader::Batch& batch) { admit(port, came, batch); });
+  pipes_->take_edition(plant, self, layout);
+  return pipes_->descriptor();
+}
+
+void Links::open_pipes(bool open) {
+  if (pipes_) pipes_->set_open(open);
 }
 
 void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
@@ -108,6 +117,11 @@ void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   const Neighbour& to = neighbours_[port];
   if (!seals_.empty() && needs_seal(traffic, datagrams.bytes)) {
     datagrams = {seals_[port].close(index(traffic), datagrams.bytes)};
+  }
+  if (pipes_ && pipes_->send(port, traffic, datagrams)) {
+    ++counts_.pipe_sends;
+    counts_.pipe_bytes_sent += datagrams.bytes.size();
+    return;
   }
   ++counts_.sends;
   counts_.bytes_sent += datagrams.bytes.size();
@@ -118,6 +132,11 @@ void Links::send_clock(PortId port, Bytes message, std::uint32_t token) {
   Outlet& outlet = socket(neighbours_[port].group, Traffic::clock).outlet;
   const Address& to = neighbours_[port].addresses[index(Traffic::clock)];
   if (!seals_.empty()) message = seals_[port].close(index(Traffic::clock), message);
+  if (const TrueTime left = true_now(); pipes_ && pipes_->send(port, Traffic::clock, {message})) {
+    ++counts_.pipe_sends;
+    if (token != 0) departed_.push_back({port, token, left});
+    return;
+  }
   ++counts_.sends;
   if (token == 0) {
     outlet.send(to, {message});
@@ -150,6 +169,11 @@ void Links::report_departures(int socket, const Oscillator& oscillator, Machine&
 
 // The sockets are listed first, since the machine may send, and so add to them.
 void Links::report_departures(const Oscillator& oscillator, Machine& machine) {
+  for (std::size_t told = 0; told < departed_.size();) {
+    const Departed departed = departed_[told++];
+    machine.on_clock_sent(departed.port, departed.token, oscillator.read(departed.left));
+  }
+  departed_.clear();
   if (departures_.empty()) return;
   boost::container::small_vector<int, 4> descriptors;
   for (std::size_t group = 0; group < groups_.size(); ++group) {
@@ -164,36 +188,58 @@ std::vector<int> Links::urgent_descriptors() const {
   std::vector<int> descriptors;
   for (std::size_t i = 0; i < sockets_.size(); ++i) {
     const Traffic traffic = kTraffic[i % kChannels];
-    if (traffic == Traffic::urgent || (traffic == Traffic::live && wakes_for_live()))
-      descriptors.push_back(sockets_[i].outlet.socket().descriptor());
+    if (quiet_ || traffic == Traffic::urgent || (traffic == Traffic::live && wakes_for_live()))
+      std::ranges::copy(sockets_[i].inlet.descriptors(), std::back_inserter(descriptors));
   }
   return descriptors;
 }
 
 void Links::receive(bool urgent) {
-  stamps_.update(true_now(), realtime_to_true());
+  const TrueTime now = true_now();
+  stamps_.update(now, realtime_to_true());
   backlogged_ = false;
+  if (urgent || !quiet_) receive_sockets(urgent);
+  quiet_ = pipes_ && pipes_->has_every_link() && now > socket_used_at_ + timing::kQuietAfter;
+  if (pipes_ && tenure::on_air()) pipes_->receive();
+  plan_drain(now);
+}
+
+void Links::meet_neighbours() {
+  if (pipes_ && tenure::on_air()) pipes_->meet_neighbours();
+}
+
+void Links::receive_sockets(bool urgent) {
   for (Socket& socket : sockets_) socket.receives = 0;
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     if (urgent) receive_trunks(socket(group, Traffic::urgent), Traffic::urgent);
     receive_clocks(socket(group, Traffic::clock));
     receive_trunks(socket(group, Traffic::live), Traffic::live);
   }
-  plan_drain(true_now());
 }
 
 // A process that receives a torrent cannot leave it in the socket until the next slot. Where the host allows
 // only small buffers, one neighbour's burst can fill them, so it wakes for each.
 void Links::plan_drain(TrueTime now) {
-  if (now - window_start_ >= kRateWindow) {
+  if (now - window_start_ >= timing::kTorrentWindow) {
     const std::uint64_t bytes = counts_.bytes_received - bytes_before_window_;
     const Nanos window = std::min<Nanos>(now - window_start_, std::chrono::minutes{1});  // against overflow
     fills_in_ = window / 1024 * static_cast<std::int64_t>(1024 * receive_limit_ / (bytes + 1024));
-    torrent_ = fills_in_ < kTorrentFills;
+    torrent_ = fills_in_ < timing::kTorrentFills;
+    if (fills_in_ < kPauseRiddenOut) deepen_trunks();
     window_start_ = now;
     bytes_before_window_ = counts_.bytes_received;
   }
-  drain_by_ = torrent_ ? now + std::max(fills_in_ / 2, kTorrentDrainPeriod) : TrueTime::max();
+  drain_by_ = torrent_ ? now + std::max(fills_in_ / 2, timing::kTorrentDrainPeriod) : TrueTime::max();
+}
+
+void Links::deepen_trunks() try {
+  for (std::size_t i = 0; may_deepen_ && i < sockets_.size(); ++i) {
+    if (traffic_of(i) != Traffic::clock && !sockets_[i].inlet.is_deep())
+      deepen(sockets_[i].outlet, sockets_[i].inlet);
+  }
+} catch (const std::system_error& error) {
+  may_deepen_ = false;
+  spdlog::warn("a pause of this host may overflow a socket: {}", error.what());
 }
 
 // One call a batch, and not recvmmsg, because each batch must land right after the last to keep chunks dense.
@@ -203,7 +249,7 @@ void Links::receive_trunks(Socket& socket, Traffic traffic) {
     socket.more = counts_.bytes_received - before >= kPartBytes;
     if (socket.more) return;
     const MutableBytes space = room_for(traffic).space();
-    const std::optional<Received> received = socket.outlet.socket().receive(space);
+    const std::optional<Received> received = socket.inlet.receive(space);
     if (!received) return;
     if (space.empty()) {
       ++counts_.no_memory;
@@ -241,8 +287,16 @@ void Links::receive_clocks(Socket& socket) {
   }
 }
 
-Outlet* Links::trunk_outlet(std::size_t socket) {
-  return kTraffic[socket % kChannels] == Traffic::clock ? nullptr : &sockets_[socket].outlet;
+std::vector<ShardSockets> Links::open_shards(std::size_t socket) {
+  deepen_trunks();
+  if (!sockets_[socket].inlet.is_deep()) return {};
+  return runtime::open_shards(sockets_[socket].outlet, traffic_of(socket) == Traffic::urgent);
+}
+
+std::pair<Address, Address> Links::ends_of(PortId port, Traffic traffic) const {
+  const Neighbour& neighbour = neighbours_[port];
+  return {sockets_[neighbour.group * kChannels + index(traffic)].outlet.socket().address(),
+          neighbour.addresses[index(traffic)]};
 }
 
 std::pair<std::size_t, Address> Links::way_to(PortId port, Lane lane) const {
@@ -251,22 +305,39 @@ std::pair<std::size_t, Address> Links::way_to(PortId port, Lane lane) const {
 }
 
 // What a shard receives is no torrent for the machine's own thread.
-void Links::admit(std::size_t socket, const Received& received, const BufferHold& hold,
-                  DueQueue<Arrival>& queue) {
+void Links::admit(std::size_t socket, const Received& received, const BufferHold& hold, Siding& siding) {
   const std::uint64_t before = counts_.bytes_received;
-  admit(sockets_[socket], kTraffic[socket % kChannels], received, hold, queue);
+  admit(sockets_[socket], kTraffic[socket % kChannels], received, hold, &siding);
   bytes_before_window_ += counts_.bytes_received - before;
 }
 
 void Links::admit(const Socket& socket, Traffic traffic, const Received& received) {
-  admit(socket, traffic, received, room_for(traffic).keep(received.bytes.size()),
-        traffic == Traffic::urgent ? urgent_
-        : traffic == Traffic::live ? live_
-                                   : clocks_);
+  admit(socket, traffic, received, room_for(traffic).keep(received.bytes.size()), nullptr);
+  socket_used_at_ = true_now();
+}
+
+void Links::admit(PortId port, TrueTime came, const PipeReader::Batch& batch) {
+  if (batch.bytes.empty()) {
+    ++counts_.malformed;
+    return;
+  }
+  counts_.pipe_bytes_received += batch.bytes.size();
+  DueQueue<Arrival>& queue = queue_for(batch.traffic);
+  if (batch.may_keep)
+    return admit({port, batch.traffic, came, batch.hold, queue}, batch.bytes, batch.segment);
+  const MutableBytes space = room_for(batch.traffic).space();
+  if (space.empty()) {
+    ++counts_.no_memory;
+    return;
+  }
+  std::memcpy(space.data(), batch.bytes.data(), batch.bytes.size());
+  admit({port, batch.traffic, came, room_for(batch.traffic).keep(batch.bytes.size()), queue},
+        space.first(batch.bytes.size()), batch.segment);
 }
 
 void Links::admit(const Socket& socket, Traffic traffic, const Received& received, const BufferHold& hold,
-                  DueQueue<Arrival>& queue) {
+                  Siding* siding) {
+  DueQueue<Arrival>& queue = siding != nullptr ? siding->held_back : queue_for(traffic);
   const auto port = socket.ports.find(received.from.key());
   if (port == socket.ports.end()) {
     ++counts_.strangers;
@@ -281,19 +352,33 @@ void Links::admit(const Socket& socket, Traffic traffic, const Received& receive
     ++counts_.stamps_missing;
     return;
   }
+  if (traffic == Traffic::live) mark_if_by_kernel(port->second, received);
   ++counts_.receives;
   counts_.bytes_received += received.bytes.size();
 
   // A stamp reads as the future if the date was stepped just now, and must not hold up the link.
   const TrueTime now = true_now();
   const TrueTime came = received.stamp ? std::min(now, stamps_.read(now, *received.stamp)) : now;
-  const Entry entry{port->second, traffic, came, hold, queue};
-  heard_big_ |= traffic != Traffic::clock && wire::is_big(received.bytes);
-  const std::size_t most = received.segment * kMaxBatchDatagrams;
-  for (std::size_t at = 0; at < received.bytes.size(); at += most) {
-    const MutableBytes part = received.bytes.subspan(at, std::min(most, received.bytes.size() - at));
-    seals_.empty() ? hold_back(entry, part, received.segment) : unseal(entry, part, received.segment);
+  if (pipes_ && siding == nullptr) pipes_->receive(port->second, came);  // as a link leaves its pipe
+  admit({port->second, traffic, came, hold, queue, siding}, received.bytes, received.segment);
+}
+
+void Links::admit(const Entry& entry, MutableBytes bytes, std::size_t segment) {
+  heard_big_ |= entry.traffic != Traffic::clock && wire::is_big(bytes);
+  const std::size_t most = segment * kMaxBatchDatagrams;
+  for (std::size_t at = 0; at < bytes.size(); at += most) {
+    const MutableBytes part = bytes.subspan(at, std::min(most, bytes.size() - at));
+    seals_.empty() ? hold_back(entry, part, segment) : unseal(entry, part, segment);
   }
+}
+
+// forward.bpf.c says so by the port that the batch seems to come from.
+void Links::mark_if_by_kernel(PortId port, const Received& received) const {
+  const auto is_from = [&](Traffic traffic) {
+    return received.from.key() == neighbours_[port].addresses[index(traffic)].key();
+  };
+  if (!is_from(Traffic::live))
+    wire::mark_by_kernel(received.bytes, received.segment, is_from(Traffic::urgent));
 }
 
 // Sealed datagrams are sent alone, but GRO may put one anywhere in a batch.
@@ -319,14 +404,15 @@ void Links::unseal(const Entry& entry, MutableBytes bytes, std::size_t segment) 
 
 void Links::hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment) {
   DueQueue<Arrival>& queue = entry.queue;
-  urgent_events_ += &queue == &urgent_ ? 1 : 0;
+  urgent_events_ += entry.traffic == Traffic::urgent ? 1 : 0;
   if (queue.size() >= kMaxHeldBack) {
     ++counts_.no_memory;
     return;
   }
   const Datagrams batch{bytes, segment};
   const Passage passage =
-      faults_.pass(entry.port, entry.traffic, entry.came, count_of(batch), batch.bytes.size());
+      faults_.pass(entry.port, entry.traffic, entry.came, count_of(batch), batch.bytes.size(),
+                   entry.siding != nullptr ? &entry.siding->last_due[entry.port] : nullptr);
   counts_.injected_losses += count_of(batch) - std::popcount(passage.delivered | passage.overtaken);
   if (entry.traffic == Traffic::clock) add_correction(bytes, passage.correction);
 
@@ -361,23 +447,38 @@ void Links::hand_over(TrueTime now, const Oscillator& oscillator, Machine& machi
 
 void Links::tend(TrueTime now) {
   pool_.tend();
+  if (pipes_ && tenure::on_air()) pipes_->tend();
   for (Socket& socket : sockets_) socket.outlet.tend(now);
 }
 
 void Links::follow_interfaces() {
-  for (Socket& socket : sockets_) socket.outlet.follow_interface();
+  for (Socket& socket : sockets_) {
+    if (socket.outlet.follow_interface()) socket.inlet.follow_interface();
+  }
+}
+
+std::size_t Links::receiving_sockets() const {
+  std::size_t count = 0;
+  for (const Socket& socket : sockets_) count += socket.inlet.depth();
+  return count;
 }
 
 std::uint64_t Links::overflows() const {
   std::uint64_t overflows = 0;
-  for (const Socket& socket : sockets_) overflows += socket.outlet.socket().overflows();
+  for (const Socket& socket : sockets_)
+    overflows += socket.outlet.socket().overflows() + socket.inlet.overflows();
   return overflows;
 }
 
 void Links::count(const CounterSink& sink, const Beside& beside) const {
   Outlet::Counts sent = beside.outlets;
   for (const Socket& socket : sockets_) sent += socket.outlet.counts();
-  sink("socket_overflows", overflows() + beside.overflows);
+  sink("socket_overflows", overflows() + beside.overflows + (pipes_ ? pipes_->overflows() : 0));
+  sink("pipes", pipes_ ? pipes_->sending() : 0);
+  sink("pipe_sends", counts_.pipe_sends);
+  sink("pipe_bytes_sent", counts_.pipe_bytes_sent);
+  sink("pipe_bytes_received", counts_.pipe_bytes_received);
+  sink("sockets_receiving", receiving_sockets());
   sink("socket_sends", counts_.sends + beside.sends);
   sink("socket_sends_failed", sent.failed);
   sink("socket_hosts_set_apart", sent.set_apart);

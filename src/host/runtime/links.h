@@ -11,7 +11,8 @@
 #include "host/runtime/chunk_pool.h"
 #include "host/runtime/due_queue.h"
 #include "host/runtime/layout.h"
-#include "host/runtime/outlet.h"
+#include "host/runtime/pipes.h"
+#include "host/runtime/socket_bank.h"
 #include "host/runtime/stamp_clock.h"
 #include "host/security/seal.h"
 
@@ -26,11 +27,24 @@ class Links {
     BufferHold hold;
   };
 
+  // What a shard has received, and an injected delay still holds back.
+  struct Siding {
+    DueQueue<Arrival> held_back;
+    boost::container::flat_map<PortId, TrueTime> last_due;
+  };
+
   // With a `key`, clock messages and trunk control datagrams are sealed.
   Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults, std::string key);
 
   // Throws, with nothing changed, if a port cannot be had.
   void take_edition(const Plant& plant, ProcessId self, const PortLayout& layout);
+
+  // From then on, links within the host go by shared memory. `bell` is an eventfd that ends the sleep.
+  // Returns a descriptor that is readable when it is time to meet_neighbours().
+  int use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell);
+  void open_pipes(bool open);
+  void meet_neighbours();
+  bool may_sleep(TrueTime until) { return !pipes_ || pipes_->may_sleep(until, listening_); }
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams);
   void send_clock(PortId port, Bytes message, std::uint32_t token);
@@ -38,6 +52,7 @@ class Links {
   // The sockets whose traffic must wake this process.
   std::vector<int> urgent_descriptors() const;
   bool wakes_for_live() const { return listening_ || may_overflow(); }
+  bool sockets_are_quiet() const { return quiet_; }  // so that all wake it, and none is read until one does
   bool may_overflow() const { return torrent_ && receive_limit_ < kWantedBufferBytes; }
   void listen_for_live(bool on) { listening_ = on; }
   std::size_t burst_room() const { return std::min<std::size_t>(receive_limit_, kWantedBufferBytes) / 2; }
@@ -56,16 +71,21 @@ class Links {
   // For shards.h, which numbers the sockets as this does.
   bool heard_big() const { return heard_big_; }
   std::size_t socket_count() const { return sockets_.size(); }
-  Outlet* trunk_outlet(std::size_t socket);  // null for a clock's
+  std::vector<ShardSockets> open_shards(std::size_t socket);  // none for a clock's, or as socket_bank.h says
+  Outlet& outlet_of(std::size_t socket) { return sockets_[socket].outlet; }
+  static Traffic traffic_of(std::size_t socket) { return static_cast<Traffic>(socket % kChannels); }
   std::pair<std::size_t, Address> way_to(PortId port, Lane lane) const;
   ChunkPool& pool() { return pool_; }
-  void admit(std::size_t socket, const Received& received, const BufferHold& hold, DueQueue<Arrival>& queue);
+  void admit(std::size_t socket, const Received& received, const BufferHold& hold, Siding& siding);
+
+  std::pair<Address, Address> ends_of(PortId port, Traffic traffic) const;  // its own, and the neighbour's
 
   std::span<security::Seal> seals() { return seals_; }  // by port, or none
 
   void tend(TrueTime now);  // about once a second
   void follow_interfaces();
   std::uint64_t overflows() const;
+  std::size_t receiving_sockets() const;
 
   struct Beside {  // what other sockets on the same ports have counted
     Outlet::Counts outlets;
@@ -84,14 +104,21 @@ class Links {
     TrueTime came;
     const BufferHold& hold;
     DueQueue<Arrival>& queue;
+    Siding* siding = nullptr;  // whose queue that is
   };
   struct Departure {  // a clock message that awaits its transmit stamp
     PortId port = 0;
     std::uint32_t token = 0;
     std::vector<std::uint8_t> message;
   };
+  struct Departed {  // by a pipe
+    PortId port = 0;
+    std::uint32_t token = 0;
+    TrueTime left;
+  };
   struct Socket {
     Outlet outlet;
+    Inlet inlet{outlet.socket()};
     boost::container::flat_map<std::uint64_t, PortId> ports;  // by the sender's Address::key
     int receives = 0;                                         // at this wake-up
     bool more = false;                                        // it was not emptied
@@ -107,13 +134,21 @@ class Links {
 
   void report_departures(int socket, const Oscillator& oscillator, Machine& machine);
   void plan_drain(TrueTime now);
+  void deepen_trunks();
+  void receive_sockets(bool urgent);
   void receive_trunks(Socket& socket, Traffic traffic);
   bool receive_more();
   void hand_over(TrueTime now, const Oscillator& oscillator, Machine& machine);
   void receive_clocks(Socket& socket);
   void admit(const Socket& socket, Traffic traffic, const Received& received);
   void admit(const Socket& socket, Traffic traffic, const Received& received, const BufferHold& hold,
-             DueQueue<Arrival>& queue);
+             Siding* siding);
+  void admit(PortId port, TrueTime came, const PipeReader::Batch& batch);
+  void admit(const Entry& entry, MutableBytes bytes, std::size_t segment);
+  DueQueue<Arrival>& queue_for(Traffic traffic) {
+    return traffic == Traffic::urgent ? urgent_ : traffic == Traffic::live ? live_ : clocks_;
+  }
+  void mark_if_by_kernel(PortId port, const Received& received) const;
   void unseal(const Entry& entry, MutableBytes bytes, std::size_t segment);
   void hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment);
 
@@ -133,6 +168,10 @@ class Links {
   DueQueue<Arrival> live_;
   DueQueue<Arrival> clocks_;
   std::deque<Departure> departures_;
+  std::optional<Pipes> pipes_;
+  std::vector<Departed> departed_;
+  TrueTime socket_used_at_;
+  bool quiet_ = false;
   StampClock stamps_;
   std::uint64_t urgent_events_ = 0;
   bool backlogged_ = false;
@@ -140,6 +179,7 @@ class Links {
   TrueTime window_start_;
   std::uint64_t bytes_before_window_ = 0;
   bool torrent_ = false;
+  bool may_deepen_ = true;
   bool heard_big_ = false;
   Nanos fills_in_ = Nanos::max();  // a socket's buffer, at the latest rate
   bool listening_ = false;
@@ -147,6 +187,7 @@ class Links {
   struct {
     std::uint64_t sends = 0, bytes_sent = 0, receives = 0, bytes_received = 0;
     std::uint64_t strangers = 0, malformed = 0, no_memory = 0, injected_losses = 0, stamps_missing = 0;
+    std::uint64_t pipe_sends = 0, pipe_bytes_sent = 0, pipe_bytes_received = 0;
     std::uint64_t forged = 0, stale = 0;
   } counts_;
 };

@@ -66,6 +66,22 @@ std::optional<LocalSocket> LocalSocket::connect(const std::filesystem::path& pat
   return LocalSocket(std::move(socket));
 }
 
+std::optional<LocalSocket> LocalSocket::listen_by_name(const std::string& name) {
+  Descriptor socket = open_local(SOCK_SEQPACKET | SOCK_NONBLOCK);
+  if (bind(socket.get(), as_generic(local_address('\0' + name)), sizeof(sockaddr_un)) != 0)
+    return std::nullopt;
+  checked(::listen(socket.get(), SOMAXCONN), "cannot listen at " + name);
+  return LocalSocket(std::move(socket));
+}
+
+std::optional<LocalSocket> LocalSocket::connect_by_name(const std::string& name) {
+  Descriptor socket = open_local(SOCK_SEQPACKET | SOCK_NONBLOCK);
+  if (::connect(socket.get(), as_generic(local_address('\0' + name)), sizeof(sockaddr_un)) != 0 ||
+      credentials_of(socket.get()).uid != geteuid())
+    return std::nullopt;
+  return LocalSocket(std::move(socket));
+}
+
 std::optional<LocalSocket> LocalSocket::accept() const {
   Descriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   const uid_t user = credentials_of(socket.get()).uid;

@@ -21,6 +21,11 @@ class LocalSocket {
   // None if nothing listens there. Throws if this user may not connect.
   static std::optional<LocalSocket> connect(const std::filesystem::path& path);
 
+  // A name belongs to a network namespace, and goes with its socket. The first gives none if it is taken, and
+  // the second unless this user listens there. Neither socket ever blocks.
+  static std::optional<LocalSocket> listen_by_name(const std::string& name);
+  static std::optional<LocalSocket> connect_by_name(const std::string& name);
+
   // None if nobody waits, or it is another user than this process's or root.
   std::optional<LocalSocket> accept() const;
 

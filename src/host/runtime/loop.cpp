@@ -46,33 +46,40 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       network_(plant, self, layout_,
                options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr,
                std::bind_front(&ControlInbox::accept, &inbox_)),
-      watched_{{mailbox_.bell(), POLLIN, 0}},
       lull_(kLull),
       dice_(fresh_seed()),
       occupancy_(options.dir, self, process_count_) {
   warn_of_absent_addresses(process_);
+  if (options.kernel_forwarding && process_.role == Role::router)
+    kernel_.emplace(self, *this, links_, faults_).take_edition(plant);
+  sleeper_.watch(mailbox_.bell(), Sleeper::bell);
+  if (options.shared_memory)
+    sleeper_.watch(links_.use_pipes(plant, self, layout_, mailbox_.bell()), Sleeper::neighbours);
+  if (rehearsing_) shards_.open();  // those that the running node has
   watch_sockets();
 }
 
 void Loop::take_edition(const Plant& plant) {
-  shards_.await_jobs();
   links_.take_edition(plant, self_, PortLayout(plant, base_port_));
   shards_.take_edition();
   faults_.take_edition(plant);
+  if (kernel_) kernel_->take_edition(plant);
   inbox_.take_edition(plant);
   network_.take_edition(plant, PortLayout(plant, base_port_));
   watch_sockets();
 }
 
 void Loop::watch_sockets() {
-  watched_.resize(1);
-  for (const int descriptor : links_.urgent_descriptors()) watched_.push_back({descriptor, POLLIN, 0});
+  std::vector<int> descriptors = links_.urgent_descriptors();
+  if (shards_.urgent_descriptor() >= 0) descriptors.push_back(shards_.urgent_descriptor());
+  sleeper_.watch_sockets(std::move(descriptors));
 }
 
 // It waits for a wake-up that comes anyway.
 void Loop::tend_sockets(TrueTime now) {
   tend_at_ = now + 1s;
   links_.tend(now);
+  if (kernel_) kernel_->tend();
   shards_.tend(now);
   edges_.tend(now);
   if (buffers_.limit_is_low())
@@ -108,7 +115,15 @@ void Loop::follow_interfaces(const InterfaceNumbers& numbers) try {
 }
 
 void Loop::reopen_sockets(std::optional<Plane> plane) {
-  links_.follow_interfaces();
+  // A socket that is reopened leaves the kernel's list.
+  sleeper_.watch_sockets({});
+  try {
+    links_.follow_interfaces();
+  } catch (const std::system_error&) {
+    watch_sockets();
+    throw;
+  }
+  watch_sockets();
   edges_.follow_interface(plane);
   shards_.follow_interfaces();
   metronomes_.follow_interfaces();
@@ -120,6 +135,7 @@ void Loop::post_load(TrueTime now) {
   timespec used{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
   occupancy_.review(now, to_nanos(used), cpus);
+  if (kernel_) kernel_->review_load(now, cpus, occupancy_.share());
 }
 
 LocalTime Loop::now() const { return oscillator_.read(true_now()); }
@@ -132,13 +148,13 @@ void Loop::run(Machine& machine, const std::optional<Pin>& pin) {
   Sleep plan;
   bool urgent = true;
   const StandbyThread::Turn turn = [&] {
+    if (plan.called) links_.meet_neighbours();
     plan_sleep(step(machine, urgent), plan);
     return plan.until;
   };
   for (; running_; urgent = sleep(plan))
     standby_thread_ ? standby_thread_->lead(turn, !pin_->crowded()) : void(turn());
   if (standby_thread_) standby_thread_->stop();
-  shards_.stop();
   if (disk_) disk_->stop();
   if (aside_) aside_->stop();
   if (forked_) forked_->stop();
@@ -150,20 +166,23 @@ void Loop::stop() {
 
 // Returns when to wake next.
 TrueTime Loop::step(Machine& role, bool urgent) {
-  const std::lock_guard machine_lock(shards_.machine_lock());
   const std::shared_ptr<Machine> front = front_;
   Machine& machine = *(machine_ = front ? front.get() : &role);
-  if (process_.role == Role::node) shards_.await_jobs();
   ++wake_ups_;
   const std::uint64_t urgent_before = links_.urgent_events();
-  const bool woke_for_live = links_.wakes_for_live();
+  const auto watched = [this] {
+    return std::tuple(links_.wakes_for_live(), links_.sockets_are_quiet(), links_.receiving_sockets(),
+                      shards_.urgent_descriptor());
+  };
+  const auto watched_before = watched();
   links_.receive(urgent);
-  if (links_.heard_big() || shards_.has_inputs()) shards_.receive_for(role);
+  if (links_.heard_big()) shards_.open();
   const TrueTime woke = true_now();
   if (precedence_) precedence_->review(woke);
   faults_.act_out(woke, oscillator_, machine);
   links_.report_departures(oscillator_, machine);
   links_.deliver(woke, oscillator_, machine);
+  shards_.deliver(machine);
   edges_.deliver(oscillator_, machine);
 
   // Each is told the time afresh, since a large salvo ahead of it takes milliseconds.
@@ -175,22 +194,22 @@ TrueTime Loop::step(Machine& role, bool urgent) {
   const LocalTime polled = now();
   const LocalTime wanted = std::clamp(machine.poll(polled), polled, polled + kLongestSleep);
   links_.report_departures(oscillator_, machine);
-  if (links_.wakes_for_live() != woke_for_live) watch_sockets();
+  if (watched() != watched_before) watch_sockets();
   if (!running_) return later;
   if (occupancy_.is_due(later) && tenure::on_air()) post_load(later);
   if (later >= tend_at_) tend_sockets(later);
   if (links_.urgent_events() != urgent_before) lull_.note(woke, true_now());
-  return std::min({oscillator_.when(wanted), links_.wake_by(), std::max(links_.urgent_due(), lull_.until()),
-                   inbox_.wake_by(), faults_.next_change()});
+  return std::min({oscillator_.when(wanted), links_.wake_by(), shards_.wake_by(),
+                   std::max(links_.urgent_due(), lull_.until()), inbox_.wake_by(), faults_.next_change()});
 }
 
 void Loop::plan_sleep(TrueTime wanted, Sleep& plan) {
   const TrueTime from = true_now();
-  plan.lulled = from < lull_.until() && !links_.may_overflow();
-  plan.until = std::max(from, mailbox_.plan_sleep(plan.lulled ? std::min(wanted, lull_.until()) : wanted));
+  const bool lulled = from < lull_.until() && !links_.may_overflow();
+  plan.until = std::max(from, mailbox_.plan_sleep(lulled ? std::min(wanted, lull_.until()) : wanted));
+  plan.hears_links = !lulled && tenure::on_air();
+  if (plan.hears_links && !links_.may_sleep(plan.until)) plan.until = from;
   plan.cpu_share = occupancy_.share();
-  plan.watched.assign(watched_.begin(),
-                      plan.lulled || !tenure::on_air() ? watched_.begin() + 1 : watched_.end());
 }
 
 // Returns whether an urgent socket may be readable.
@@ -201,14 +220,16 @@ bool Loop::sleep(Sleep& plan) {
     slept_ = true_now();
   }
   const TrueTime from = true_now();
-  const timespec timeout = to_timespec(std::max(plan.until - from, 0ns));
-  const int ready = ppoll(plan.watched.data(), plan.watched.size(), &timeout, nullptr);
+  const Nanos longest = std::max(plan.until - from, 0ns);
+  const unsigned causes = plan.hears_links                        ? sleeper_.sleep(longest)
+                          : is_readable(mailbox_.bell(), longest) ? unsigned{Sleeper::bell}
+                                                                  : 0;
   const TrueTime woke = true_now();
   if (woke - from > kShortestSleep) slept_ = woke;
   if (pin_) pin_->woke(woke, woke - plan.until, plan.cpu_share);
-  const bool rung = ready > 0 && plan.watched.front().revents != 0;
-  if (rung) mailbox_.silence_bell();
-  return plan.watched.size() == 1 || ready > (rung ? 1 : 0);
+  if ((causes & Sleeper::bell) != 0) mailbox_.silence_bell();
+  plan.called = (causes & Sleeper::neighbours) != 0;
+  return !plan.hears_links || (causes & Sleeper::sockets) != 0;
 }
 
 void Loop::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
@@ -314,6 +335,7 @@ void Loop::count(const CounterSink& sink) const {
   sink("precedence_given_up", precedence_ ? precedence_->times_given_up() : 0);
   sink("turns_by_understudy", standby_thread_ ? standby_thread_->turns() : 0);
   sink("overflows_under_low_limit", buffers_.blamed());
+  sink("helpers_called", shards_.helpers_called());
   sink("turns_by_shards", shards_.turns());
   links_.count(sink, shards_.counts());
   edges_.count(sink, metronomes_.counts());

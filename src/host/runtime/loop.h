@@ -1,17 +1,17 @@
 // The real Io, and the loop that drives one machine with it.
 #pragma once
 
-#include <poll.h>
-
 #include <atomic>
 #include <mutex>
 #include <optional>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/control_inbox.h"
 #include "host/runtime/control_network.h"
 #include "host/runtime/edges.h"
 #include "host/runtime/host_clock.h"
 #include "host/runtime/host_network.h"
+#include "host/runtime/kernel_forwarding.h"
 #include "host/runtime/links.h"
 #include "host/runtime/lull.h"
 #include "host/runtime/mapping.h"
@@ -20,6 +20,7 @@
 #include "host/runtime/pin.h"
 #include "host/runtime/precedence.h"
 #include "host/runtime/shards.h"
+#include "host/runtime/sleeper.h"
 #include "host/runtime/standby_thread.h"
 #include "host/runtime/tenure.h"
 #include "host/runtime/worker.h"
@@ -35,6 +36,8 @@ struct LoopOptions {
   std::optional<security::Credentials> credentials;
   std::optional<int>
       disk_cpu;  // the kernel ends a write on the CPU that began it, and media would starve that
+  bool shared_memory = false;      // for links within the host
+  bool kernel_forwarding = false;  // for a router's big flows, where the host allows it
 };
 
 // The machine's thread sleeps in one call, on the urgent sockets and the mailbox. Everything else is
@@ -55,7 +58,7 @@ class Loop final : public Io {
 
   // For a hand-over, in loop_hand_over.cpp. A loop that is made off air rehearses until it is put on air.
   void rehearse(Machine& machine);
-  void interpose(std::shared_ptr<Machine> front) { front_ = std::move(front); }  // from the next turn
+  void interpose(std::shared_ptr<Machine> front);  // from the next turn
   void set_on_air(bool on);
   void stop_dialling() { network_.set_dialling(false); }
   void drop_stand_ins();  // for any thread
@@ -72,11 +75,14 @@ class Loop final : public Io {
   void spread(std::size_t count, const std::function<void(std::size_t)>& job) override {
     shards_.spread(count, job);
   }
-  void expect_big_pictures(Machine& machine) {  // before run(), so that the first of them finds all in place
-    const std::lock_guard machine_lock(shards_.machine_lock());
-    shards_.receive_for(machine);
+  void expect_big_pictures() {  // before run(), so that the first of them finds all in place
+    shards_.open();
+    watch_sockets();
   }
   void hand_off(std::function<void()> job) override { shards_.hand_off(std::move(job)); }
+  KernelOffer renew_kernel_forwarding(Nanos lease) override {
+    return kernel_ ? kernel_->renew(lease) : KernelOffer{};
+  }
   void send_clock(PortId port, Bytes message, std::uint32_t token) override;
   void send_control(ProcessId to, std::string message) override;
   EdgeSocket open_edge(const std::string& address, std::uint16_t port) override;
@@ -108,9 +114,11 @@ class Loop final : public Io {
   void listen_for_live(bool on) override { links_.listen_for_live(on); }
   std::size_t burst_room() const override { return links_.burst_room(); }
   double cpu_share() const override;
+  double kernel_share() const override { return kernel_ ? kernel_->share() : 0; }
   bool holds_requests() const override { return holds_requests_ && holds_requests_(); }
   void set_holds_requests(std::function<bool()> ask) { holds_requests_ = std::move(ask); }  // before run()
   HostTime host_time() override;
+  Nanos worked_since(LocalTime reading) const override { return std::max(now() - reading, 0ns); }
   TrueTime true_time(LocalTime reading) const override;
   void count(const CounterSink& sink) const override;
 
@@ -118,9 +126,9 @@ class Loop final : public Io {
   // All that the machine's thread uses between its turns, when the standby thread may be taking one.
   struct Sleep {
     TrueTime until;
-    bool lulled = false;
+    bool hears_links = false;
+    bool called = false;  // a neighbour on this host may have come or gone
     double cpu_share = 0;
-    std::vector<pollfd> watched;
   };
 
   TrueTime step(Machine& role, bool urgent);
@@ -148,6 +156,7 @@ class Loop final : public Io {
   bool inherited_ =
       !tenure::on_air();  // its sockets, which may be on earlier ones until they have been checked
   Links links_;
+  std::optional<KernelForwarding> kernel_;
   Footing footing_;
   Shards shards_;
   Edges edges_;
@@ -157,7 +166,7 @@ class Loop final : public Io {
   ControlInbox inbox_;
   ControlNetwork network_;
   std::unique_ptr<Mapping> ring_;
-  std::mutex added_rings_mutex_;
+  LendingMutex added_rings_mutex_;
   std::map<DestinationId, std::unique_ptr<Mapping>> added_rings_;
   std::atomic<bool> rehearsing_ = !tenure::on_air();
   std::map<std::string, std::unique_ptr<Mapping>> stand_ins_;  // for the rings, meanwhile
@@ -167,7 +176,7 @@ class Loop final : public Io {
   std::optional<Worker> aside_;
   std::optional<Worker> forked_;
   std::atomic<bool> disk_full_ = false;
-  std::vector<pollfd> watched_;  // the mailbox's bell, then the urgent sockets
+  Sleeper sleeper_;
   Lull lull_;
   Dice dice_;
   Occupancy occupancy_;

@@ -21,6 +21,11 @@ void Loop::rehearse(Machine& machine) {
   }
 }
 
+void Loop::interpose(std::shared_ptr<Machine> front) {
+  front_ = std::move(front);
+  links_.open_pipes(!front_);
+}
+
 void Loop::set_on_air(bool on) {
   tenure::set_on_air(on);
   if (on && rehearsing_.exchange(false)) network_.set_dialling(true);
@@ -33,7 +38,7 @@ MutableBytes Loop::open_ring_named(const std::string& name, std::size_t size,
     ring = rehearsing_ ? share_ring(dir_, name, size) : open_ring(dir_, name, size);
   if (!rehearsing_) return ring->bytes();
   std::unique_ptr<Mapping>& stand_in = stand_ins_[name];
-  if (!stand_in) stand_in = std::make_unique<Mapping>(size, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1);
+  if (!stand_in) stand_in = std::make_unique<Mapping>(size, MAP_PRIVATE | MAP_ANONYMOUS, -1);
   return stand_in->bytes();
 }
 
@@ -45,7 +50,7 @@ void Loop::drop_stand_ins() {
 std::string Loop::write_hand_over() {
   const TrueTime now = true_now();
   std::ostringstream out;
-  out << epoch_ns(now) << ' ' << epoch_ns(oscillator_.read(now));
+  out << epoch_ns(now) << ' ' << epoch_ns(oscillator_.read(now)) << ' ' << links_.receiving_sockets();
   for (const security::Seal& seal : links_.seals()) seal.save(out);
   if (!links_.seals().empty()) out << ' ' << links_.seals().front().key_mark();
   return out.str();
@@ -55,7 +60,10 @@ std::string Loop::inherit(const std::string& handed) {
   std::istringstream in(handed);
   std::int64_t time = 0;
   std::int64_t reading = 0;
-  in >> time >> reading;
+  std::size_t sockets = 0;
+  in >> time >> reading >> sockets;
+  if (sockets != links_.receiving_sockets())
+    return "the successor would share its ports among other sockets: net.core.rmem_max has changed";
   if (epoch_ns(oscillator_.read(TrueTime{Nanos{time}})) != reading)
     return "the successor's simulated oscillator differs: it has another --seed, or the node's was given a "
            "fault";

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::runtime {
@@ -31,7 +32,7 @@ class MachineLock {
     mutex_.lock();
   }
 
-  std::mutex mutex_;
+  LendingMutex mutex_;
   std::atomic<bool> taken_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/system.h"
 
 namespace fabric::runtime {
@@ -28,7 +29,7 @@ class Mailbox {
   Descriptor bell_;
   std::vector<Task> running_;
 
-  std::mutex mutex_;
+  LendingMutex mutex_;
   std::vector<Task> waiting_;
   TrueTime wake_by_ = TrueTime::max();
   TrueTime asleep_until_ = TrueTime::min();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::runtime {
@@ -9,15 +10,6 @@ namespace {
 
 // What one thread can send and still be on time for each: two of 1080p50.
 constexpr std::int64_t kPacketsForAPlayer = 440'000;
-
-// A sleep ends up to this late.
-constexpr Nanos kOversleep = 80us;
-constexpr Nanos kLongestRest = 1s;
-
-// Linux stops a CPU's real-time threads for 50 ms once they have had 95% of a second. So a thread that spins
-// spends a part of each period as an ordinary one.
-constexpr Nanos kHurryPeriod = 50ms;
-constexpr Nanos kUnhurried = 5ms;
 
 }  // namespace
 
@@ -111,16 +103,17 @@ void Metronomes::Player::play(const std::stop_token& stop, const Footing& footin
   for (bool idle = true; !stop.stop_requested();) {
     TrueTime due = true_now();
     if (const std::unique_lock lock(gate, std::try_to_lock); lock) {
-      due += kLongestRest;
+      due += timing::kLongestMetronomeRest;
       for (Beat* beat : beats) due = std::min(due, beat->play());
     }
     const TrueTime now = true_now();
-    if (due - now < kLongestRest / 2 && std::exchange(idle, false))
+    if (due - now < timing::kLongestMetronomeRest / 2 && std::exchange(idle, false))
       footing.take();  // the process is placed by now
-    footing.hurry(now.time_since_epoch() % kHurryPeriod >= kUnhurried);
-    if (due - now > 2 * kOversleep) {
+    footing.hurry(now.time_since_epoch() % timing::kHurryPeriod >= timing::kUnhurried);
+    if (due - now > 2 * timing::kOversleep) {
       std::unique_lock lock(mutex);
-      changed.wait_for(lock, stop, due - now - kOversleep, [this] { return std::exchange(woken, false); });
+      changed.wait_for(lock, stop, due - now - timing::kOversleep,
+                       [this] { return std::exchange(woken, false); });
     } else if (due > now) {
       std::this_thread::yield();  // to any other real-time thread of its rank that was woken on this CPU
     }

@@ -8,6 +8,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/edges.h"
 #include "host/runtime/footing.h"
 
@@ -41,7 +42,7 @@ class Metronomes {
     void unlock() { mutex_.unlock(); }
 
    private:
-    std::mutex mutex_;
+    LendingMutex mutex_;
     std::atomic<bool> wanted_ = false;
   };
 
@@ -52,7 +53,7 @@ class Metronomes {
     std::int64_t packet_rate = 0;
     Gate gate;  // of `beats`
     std::vector<Beat*> beats;
-    std::mutex mutex;
+    LendingMutex mutex;
     std::condition_variable_any changed;
     bool woken = false;
     std::jthread thread;

@@ -5,11 +5,11 @@
 
 #include "host/runtime/layout.h"
 #include "host/runtime/shared_memory.h"
+#include "host/runtime/timing.h"
 
 namespace fabric::runtime {
 namespace {
 
-constexpr Nanos kPostPeriod = 60ms;        // whole frames at 50 a second, and slots at any rate
 constexpr std::int32_t kPostLifeMs = 500;  // then its process has ended, or is stopped
 
 }  // namespace
@@ -21,7 +21,7 @@ Occupancy::Occupancy(const std::filesystem::path& dir, ProcessId self, std::size
   static_assert(std::atomic<Post>::is_always_lock_free);
 }
 
-bool Occupancy::is_due(TrueTime now) const { return now >= reviewed_ + kPostPeriod; }
+bool Occupancy::is_due(TrueTime now) const { return now >= reviewed_ + timing::kPostPeriod; }
 
 void Occupancy::review(TrueTime now, Nanos used, const cpu_set_t& cpus) {
   const Post own{static_cast<std::uint32_t>(now.time_since_epoch() / 1ms),

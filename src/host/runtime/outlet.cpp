@@ -3,12 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/wire/trunk.h"
+#include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::runtime {
 namespace {
-
-constexpr Nanos kFailureStands = 3s;  // as far back as `live` speaks for
 
 // A buffer with less in it has room for a batch on any host. To guess wrong costs only another twin.
 constexpr std::size_t kNearlyEmpty = kMaxBatchBytes;
@@ -116,16 +115,16 @@ void Outlet::send(std::span<const Outgoing> batches) {
 
 bool Outlet::failing(const Address& to) const {
   const auto found = failures_.find(to.key());
-  return found != failures_.end() && true_now() < found->second + kFailureStands;
+  return found != failures_.end() && true_now() < found->second + timing::kFailureStands;
 }
 
 void Outlet::tend(TrueTime now) {
   for (auto each = failures_.begin(); each != failures_.end();)
-    each = now >= each->second + kFailureStands ? failures_.erase(each) : each + 1;
+    each = now >= each->second + timing::kFailureStands ? failures_.erase(each) : each + 1;
   if (troubles_.empty()) return;
   const bool room = shared_.unsent_bytes() < kNearlyEmpty;
   const auto over = [&](const Trouble& trouble) {
-    if (now < trouble.failed_at + kFailureStands) return false;
+    if (now < trouble.failed_at + timing::kFailureStands) return false;
     return room && trouble.twin.unsent_bytes() < kNearlyEmpty &&
            (trouble.mtu == 0 || shared_.path_mtu(trouble.to) != trouble.mtu);
   };

@@ -23,8 +23,11 @@ class Outlet {
   // Throws if the address cannot be had.
   Outlet(const Address& address, const SocketOptions& options);
 
+  explicit Outlet(UdpSocket socket, bool reports_drops = false)
+      : shared_(std::move(socket)), reports_drops_(reports_drops) {}
+
   // Another on the same port, for another thread. Throws if there can be none.
-  Outlet twin() const { return {shared_.twin(), reports_drops_}; }
+  Outlet twin() const { return Outlet(shared_.twin(), reports_drops_); }
   void drop_twins() { troubles_.clear(); }  // those that it made for itself
 
   // Reopens its socket, and returns true, if that has lost its interface.
@@ -61,8 +64,6 @@ class Outlet {
     std::size_t mtu = 0;  // of a path that was found too small
     TrueTime failed_at;
   };
-
-  Outlet(UdpSocket socket, bool reports_drops) : shared_(std::move(socket)), reports_drops_(reports_drops) {}
 
   Trouble* apart(const Address& to);
   template <class Offer>

@@ -3,11 +3,10 @@
 #include <filesystem>
 #include <utility>
 
+#include "host/runtime/timing.h"
+
 namespace fabric::runtime {
 namespace {
-
-constexpr Nanos kLate = 6ms;       // the standby thread makes up for less, and moving costs a cold cache
-constexpr Nanos kFreeTime = 30ms;  // outlasts the work of a salvo
 
 // Shares of the host. A thread that moves costs a tenth more, so the second is well below the first.
 constexpr double kCrowded = 0.58;
@@ -68,7 +67,7 @@ Pin::Pin(int cpu, std::optional<int> avoided) {
 
 void Pin::woke(TrueTime now, Nanos late, double share) {
   crowded_ = share > (crowded_ ? kRoomy : kCrowded);
-  if (late > kLate || crowded_) free_until_ = now + kFreeTime;
+  if (late > timing::kLateWhenPinned || crowded_) free_until_ = now + timing::kFreeTime;
   const bool pinned = now >= free_until_;
   if (std::exchange(pinned_, pinned) == pinned) return;
   releases_ += pinned ? 0 : 1;

@@ -6,14 +6,12 @@
 #include "host/runtime/pin.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/system.h"
+#include "host/runtime/timing.h"
 
 namespace fabric::runtime {
 namespace {
 
-constexpr Nanos kReviewPeriod = 10ms;
-constexpr Nanos kSearchPeriod = 1s;
-constexpr int kSharePercent = 8;       // of the host, so that three replicas on it leave media three quarters
-constexpr Nanos kLongestBurst = 40ms;  // several big salvos
+constexpr int kSharePercent = 8;  // of the host, so that three replicas on it leave media three quarters
 
 // Zero once it has ended. The clock's id is the one that pthread_getcpuclockid gives.
 Nanos cpu_time_of(pid_t thread) {
@@ -32,12 +30,12 @@ bool serves_requests(pid_t thread) {
 }  // namespace
 
 void Precedence::review(TrueTime now) {
-  if (now < reviewed_ + kReviewPeriod) return;
-  const Nanos elapsed = std::min(now - std::exchange(reviewed_, now), kSearchPeriod);
+  if (now < reviewed_ + timing::kPrecedenceReview) return;
+  const Nanos elapsed = std::min(now - std::exchange(reviewed_, now), timing::kThreadSearch);
   const Nanos allowed = elapsed * static_cast<int>(cpus_) * kSharePercent / 100;
-  debt_ = std::clamp(debt_ + time_used() - allowed, 0ns, kLongestBurst);
-  const bool changes = debt_ == (ahead_ ? kLongestBurst : 0ns);
-  const bool searches = now >= found_ + kSearchPeriod;
+  debt_ = std::clamp(debt_ + time_used() - allowed, 0ns, timing::kLongestCpuBurst);
+  const bool changes = debt_ == (ahead_ ? timing::kLongestCpuBurst : 0ns);
+  const bool searches = now >= found_ + timing::kThreadSearch;
   if (changes) {
     ahead_ = !ahead_;
     times_given_up_ += ahead_ ? 0 : 1;

@@ -1,8 +1,15 @@
 #include "host/runtime/resident.h"
 
 #include <malloc.h>
+#include <sched.h>
+#include <sys/mman.h>
 
 namespace fabric::runtime {
+
+void touch_pages(void* start, std::size_t size) {
+  madvise(start, size, MADV_POPULATE_WRITE);
+  sched_yield();
+}
 
 void trim_heap() { malloc_trim(0); }
 

@@ -1,80 +1,82 @@
-// The sockets and threads that move big pictures. A process that none can reach has none.
+// The sockets by which big pictures come, and the threads that share a heavy load.
 //
-// The machine stays one, and decides everything, on one thread at a time. What is sharded is the copying. The
-// kernel deals each big stream to one of many sockets on the trunk's port. A thread empties such a socket,
-// takes the machine lock for a moment to show the machine the labels, and then runs the jobs that the machine
-// handed off, while the bytes are still in its cache. A socket has one thread at a time, so a stream keeps
-// its order.
+// The kernel deals each big stream to one of many shards of the trunk's port. At each wake-up the machine's
+// thread empties them, with as many helpers as there are megabytes to move. The machine stays one, and
+// decides everything. A thread receives, takes the machine lock for a moment to show it the labels, and then
+// runs the jobs that it handed off, while the bytes are still in its cache. A shard has one thread at a time,
+// so a stream keeps its order.
 #pragma once
+
+#include <sys/epoll.h>
 
 #include <deque>
 
+#include "base/io/lending_mutex.h"
 #include "host/runtime/footing.h"
 #include "host/runtime/links.h"
 #include "host/runtime/machine_lock.h"
-#include "host/runtime/semaphore.h"
 #include "host/runtime/worker_pool.h"
 
 namespace fabric::runtime {
 
-// Every call but stop() and send() is for a thread that holds the machine lock.
+// Every call but send() is for the thread that runs the machine.
 class Shards {
  public:
   Shards(Links& links, const Oscillator& oscillator, const Footing& footing);
-  ~Shards() { stop(); }
 
-  MachineLock& machine_lock() { return machine_lock_; }
+  void open();          // the sockets, or later if a hand-over is under way
+  void take_edition();  // after the links
 
-  void receive_for(Machine& machine);  // from now on
-  void take_edition();                 // after the links
-  void stop();
-
-  // The threads read this socket too, until it is dropped, and call `take` with the machine lock. False if
-  // they cannot.
+  // This socket is read likewise until it is dropped, and `take` is called with the machine lock. False if it
+  // cannot be.
   using TakePackets = std::function<void(std::span<const Received>, Machine&)>;
   bool add_input(UdpSocket& socket, TakePackets take);
-  void drop_input(const UdpSocket& socket);
-  bool has_inputs() const { return !inputs_.empty(); }
+  void drop_input(const UdpSocket& socket);  // not while it delivers
+
+  // All that has come, unless that would take too long. Call it after the links have delivered, so that the
+  // machine hears no cue without the pictures that were sent before it.
+  void deliver(Machine& machine);
+  TrueTime wake_by() const { return wake_by_; }
+  int urgent_descriptor() const { return urgent_.get(); }  // readable while backfill waits, or -1
 
   // As in Io.
   void send(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams);
   void spread(std::size_t count, const std::function<void(std::size_t)>& job);
   void hand_off(std::function<void()> job);
-  void await_jobs();  // that were handed off
 
   void tend(TrueTime now);   // about once a second
   void follow_interfaces();  // after the links and the edges
   Links::Beside counts() const;
   std::uint64_t turns() const { return turns_; }
+  std::uint64_t helpers_called() const { return helpers_called_; }
 
  private:
   struct Readable {
     bool is_input = false;
-    std::mutex receiving;
+    std::uint64_t listed_in = 0;  // the last round that had it
+    std::uint64_t emptied_in = 0;
+    std::size_t last_bytes = 0;  // that it gave then
   };
 
-  // Plain RTP. One that is dropped is kept for the next, since a thread may be on its way to it.
-  struct Input : Readable {
-    Input() { is_input = true; }
-
+  struct Input : Readable {  // of plain RTP
     int descriptor = -1;
-    std::uint64_t uses = 0;
     TakePackets take;
   };
 
-  struct Shard : Readable {
-    Shard(Outlet twin, std::size_t of_socket) : outlet(std::move(twin)), socket(of_socket) {}
+  struct Shard : Readable, ShardSockets {
+    Shard(ShardSockets sockets, std::size_t of_socket)
+        : ShardSockets(std::move(sockets)), socket(of_socket) {}
 
-    mutable std::mutex sending;
-    Outlet outlet;
+    mutable LendingMutex sending;  // by the outlet
     std::uint64_t sends = 0, bytes_sent = 0;
 
     std::size_t socket;  // that it is a twin of
-    DueQueue<Links::Arrival> held_back;
-    Descriptor timer;  // for what is held back
+    Links::Siding siding;
+    TrueTime counted_from;
+    std::size_t counted = 0;  // what it has received since, as its socket would count that
   };
 
-  // One thread.
+  // What one thread works with.
   struct Hand {
     ChunkPool::Chunk chunk;
     std::size_t used = 0;
@@ -82,44 +84,42 @@ class Shards {
     std::optional<ReceiveBatch> packets;
     std::vector<BufferHold> holds;  // of what its jobs read
     std::vector<std::function<void()>> jobs;
-    std::mutex working;  // held from the machine lock until they end
-    std::jthread thread;
   };
 
-  void open();
-  void open_twins(std::size_t socket);
-  void listen(std::size_t socket);
-  int watch(int operation, int descriptor, Readable& readable, std::uint32_t events) const;
-  void work(Hand& hand);
-  Readable* next_ready(int timeout_ms) const;
-  Readable* wait_for_ready();
-  bool call_another();
-  void call_for_help();
-  void serve(Hand& hand, Shard& shard);
-  void serve(Hand& hand, Input& input);
-  static bool receive(Hand& hand, UdpSocket& socket);
-  void take_turn(Hand& hand, Shard& shard);
-  void wake_when_due(Shard& shard) const;
+  void listen(Shard& shard) const;
+  std::size_t list_ready(TrueTime now);
+  bool take_turn(Hand& hand, Shard& shard, Machine& machine);
+  bool take_turn(Hand& hand, Input& input, Machine& machine);
+  static bool receive(Hand& hand, Inlet& inlet);
+  void show(Hand& hand, Shard& shard, Machine& machine);
+  void note_load(Shard& shard, TrueTime now);
+  void deepen_the_busy();
+  void plan_wake(TrueTime began);
 
   Links& links_;
   const Oscillator& oscillator_;
-  Machine* machine_ = nullptr;
   const Footing& footing_;
   MachineLock machine_lock_;
   std::deque<std::deque<Shard>> shards_;  // by the links' socket
-  std::deque<Input> inputs_;
-  bool opened_ = false;
-  std::atomic<bool> usable_ = false;  // every trunk socket has its shards
-  std::atomic<bool> roomy_ = false;   // their buffers are as large as is wanted
+  std::map<int, Input> inputs_;
+  Nanos input_period_ = Nanos::max();
+  bool failed_ = false;
+  bool usable_ = false;  // every trunk socket has its shards
+  Descriptor all_;       // epoll sets
+  Descriptor urgent_;
+
+  std::uint64_t round_ = 0;
+  std::vector<epoll_event> events_;
+  std::vector<Readable*> ready_;
+  std::vector<Shard*> delayed_;    // their sidings hold something
+  std::vector<std::size_t> busy_;  // the links' sockets with a shard that a pause would overflow
   Hand* holds_machine_ = nullptr;
+  TrueTime wake_by_ = TrueTime::max();
+  TrueTime measured_at_;
+  TrueTime emptied_at_;  // all of them
+  double bytes_a_second_ = 0;
   std::uint64_t turns_ = 0;
-  Descriptor ready_;  // an epoll set
-  Descriptor bell_;   // rung to stop
-  std::atomic<bool> stopping_ = false;
-  std::atomic<bool> watched_ = false;  // a thread waits on `ready_`
-  std::atomic<TrueTime> any_rested_{true_now()};
-  std::atomic<int> resting_ = 0;
-  Semaphore calls_;
+  std::uint64_t helpers_called_ = 0;
   std::deque<Hand> hands_;
   WorkerPool gang_;
 };

@@ -6,16 +6,13 @@
 
 #include "host/runtime/layout.h"
 #include "host/runtime/shared_memory.h"
+#include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::runtime {
 namespace {
 
-constexpr Nanos kPatience = 2ms;
 constexpr std::size_t kSlotsAtOneLook = 32;
-
-// The standby thread does not watch the sockets, so while it stands in it looks this often.
-constexpr Nanos kLongestPause = 600us;
 
 // Also in the slot of a process that is not on this host.
 constexpr std::uint32_t kCued = 0;
@@ -31,7 +28,7 @@ StandbyThread::StandbyThread(const std::filesystem::path& dir, ProcessId self, s
     : memory_(open_shared(cue_board_path(dir), kMaxProcesses * sizeof(Slot))),
       board_(reinterpret_cast<Slot*>(memory_->bytes().data()), processes),
       own_(board_[self]) {
-  own_ = slot_value(true_now() + kPatience);
+  own_ = slot_value(true_now() + timing::kStandbyPatience);
   thread_ = std::jthread(std::bind_front(&StandbyThread::stand_by, this), std::move(stand_in));
 }
 
@@ -44,10 +41,24 @@ void StandbyThread::stop() {
 
 void StandbyThread::lead(const Turn& turn, bool cues) {
   {
-    const std::lock_guard lock(turn_lock_);
-    own_.store(slot_value(turn() + kPatience), std::memory_order_relaxed);
+    if (!turn_lock_.try_lock()) await_stand_in();
+    const std::lock_guard lock(turn_lock_, std::adopt_lock);
+    own_.store(slot_value(turn() + timing::kStandbyPatience), std::memory_order_relaxed);
   }
   if (cues) cue_the_late();
+}
+
+// Its CPUs are shared with replicas, which rank above it. So it is lent this one, which would only stand
+// idle.
+void StandbyThread::await_stand_in() {
+  const pthread_t standby = thread_.native_handle();
+  cpu_set_t usual{};
+  pthread_getaffinity_np(standby, sizeof usual, &usual);
+  cpu_set_t lent = usual;
+  CPU_SET(sched_getcpu(), &lent);
+  pthread_setaffinity_np(standby, sizeof lent, &lent);
+  turn_lock_.lock();
+  pthread_setaffinity_np(standby, sizeof usual, &usual);
 }
 
 void StandbyThread::cue_the_late() {
@@ -71,7 +82,7 @@ void StandbyThread::stand_by(const std::stop_token& stop, const Turn& stand_in) 
       ++turns_;
       const TrueTime next = stand_in();
       lock.unlock();
-      std::this_thread::sleep_for(std::min(next - true_now(), kLongestPause));
+      std::this_thread::sleep_for(std::min(next - true_now(), timing::kStandbyPause));
     } else {
       lock.unlock();
       syscall(SYS_futex, &own_, FUTEX_WAIT, seen, nullptr);

@@ -40,6 +40,7 @@ class StandbyThread {
   // When a process will count as late, in microseconds that wrap. Its standby thread waits on this word.
   using Slot = std::atomic<std::uint32_t>;
 
+  void await_stand_in();  // and take the turn lock
   void cue_the_late();
   void stand_by(const std::stop_token& stop, const Turn& stand_in);
 

@@ -19,7 +19,7 @@ struct Bound {
 };
 
 std::atomic<bool> is_on_air = true;
-std::mutex lists_mutex;
+std::recursive_mutex lists_mutex;
 std::vector<Bound> bound_sockets;
 std::vector<NamedSocket> handed_over;
 
@@ -75,6 +75,11 @@ Descriptor claim(const std::string& name) {
       return Descriptor(fcntl(each.socket.get(), F_DUPFD_CLOEXEC, 0));
   }
   return Descriptor();
+}
+
+void open_together(const std::string& first_name, const std::function<void()>& open) {
+  const std::lock_guard lock(lists_mutex);
+  if (handed_over.empty() || std::ranges::count(handed_over, first_name, &NamedSocket::name) != 0) open();
 }
 
 }  // namespace fabric::runtime::tenure

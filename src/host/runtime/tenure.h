@@ -1,6 +1,7 @@
 // Which of two processes uses a node's UDP sockets. During a hand-over both have them open.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -29,5 +30,9 @@ std::vector<NamedSocket> copy_new();
 void add_to_bequest(NamedSocket socket);
 void end_bequest();
 Descriptor claim(const std::string& name);  // not open, if none of that name is free
+
+// For sockets that both processes must have, or neither. Calls `open` unless a hand-over is under way that
+// lacks the first of them, and lets none begin meanwhile.
+void open_together(const std::string& first_name, const std::function<void()>& open);
 
 }  // namespace fabric::runtime::tenure

@@ -141,6 +141,15 @@ Received ReceiveHeader::read(msghdr& message, std::size_t size) const {
   return received;
 }
 
+std::optional<Received> receive_from(int socket, MutableBytes buffer) {
+  if (!tenure::on_air()) return std::nullopt;
+  ReceiveHeader header;
+  msghdr message = header.prepare(buffer);
+  const ssize_t size = recvmsg(socket, &message, 0);
+  if (size < 0) return std::nullopt;
+  return header.read(message, size);
+}
+
 ReceiveBatch::ReceiveBatch(std::size_t datagram_bytes)
     : datagram_bytes_(datagram_bytes), buffer_(kCount * (datagram_bytes + kStagger)) {
   for (std::size_t i = 0; i < kCount; ++i) prepare(i);
@@ -162,16 +171,14 @@ std::span<const Received> ReceiveBatch::receive(int socket, int flags) {
   return {received_.data(), count};
 }
 
-UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool twin)
-    : options_(options),
-      name_(twin ? "" : address.text() + ' ' + options.interface + options.membership),
-      shares_port_(twin) {
-  if (!twin) socket_ = tenure::claim(name_);
+UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, std::string name, bool twin)
+    : options_(options), name_(std::move(name)), twin_(twin), shares_port_(twin) {
+  if (!name_.empty()) socket_ = tenure::claim(name_);
   const bool inherited = socket_.get() >= 0;
   if (!inherited) socket_ = open_udp();
   configure(socket_.get());
   if (!inherited) bind_to(socket_.get(), address);
-  if (!twin) tenure::note_bound(name_, socket_.get());
+  if (!name_.empty()) tenure::note_bound(name_, socket_.get());
 }
 
 void UdpSocket::configure(int number) {
@@ -196,7 +203,7 @@ void UdpSocket::bind_to(int number, const Address& address) const {
   if (used != 0 && errno == ENODEV && options_.may_be_absent)
     used = set_option(number, SOL_SOCKET, SO_BINDTOIFINDEX, kNoInterface);
   checked(used, "cannot use the interface " + options_.interface);
-  if (is_twin()) {
+  if (twin_) {
     set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
   } else if (options_.receives_before_twins) {  // only an unbound socket can form a group with no twin
     set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
@@ -231,14 +238,21 @@ void UdpSocket::reopen() {
   checked(dup3(fresh.get(), socket_.get(), O_CLOEXEC), "cannot replace a socket");
   earlier_overflows_ = overflowed;
   ask_to_hold(static_cast<int>(room));
-  if (is_twin()) return;
-  tenure::note_bound(name_, socket_.get());
-  if (std::exchange(shares_port_, false)) expect_twins();
+  if (!name_.empty()) tenure::note_bound(name_, socket_.get());
+  if (!twin_ && std::exchange(shares_port_, false)) expect_twins();
+  if (!filter_.empty()) share_with_twins(std::exchange(filter_, {}));
 }
 
 UdpSocket UdpSocket::twin() const {
   expect_twins();
-  return {address(), options_, true};
+  return {address(), options_, "", true};
+}
+
+UdpSocket UdpSocket::receiving_twin(std::uint32_t age) const {
+  expect_twins();
+  UdpSocket twin(address(), options_, name_of_twin(age), true);
+  twin.receive_batches();
+  return twin;
 }
 
 // The port is shared only once it is bound, so a second copy of the process is still refused it. If it has no
@@ -252,8 +266,9 @@ void UdpSocket::expect_twins() const {
 }
 
 void UdpSocket::share_with_twins(std::span<const sock_filter> filter) {
-  const sock_fprog program{static_cast<std::uint16_t>(filter.size()),
-                           const_cast<sock_filter*>(filter.data())};
+  filter_.assign(filter.begin(), filter.end());
+  const sock_fprog program{static_cast<std::uint16_t>(filter_.size()), filter_.data()};
+  if (!tenure::on_air()) return;
   checked(set_option(socket_.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program), "cannot share a port");
 }
 
@@ -293,6 +308,8 @@ void UdpSocket::receive_batches() { set_option(socket_.get(), SOL_UDP, UDP_GRO, 
 void UdpSocket::allow_fragments() {
   set_option(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
 }
+
+void UdpSocket::set_time_to_live(int hops) { set_option(socket_.get(), IPPROTO_IP, IP_TTL, hops); }
 
 void UdpSocket::hear_errors(bool on) {
   set_option(socket_.get(), IPPROTO_IP, IP_RECVERR, int{on});
@@ -340,15 +357,6 @@ int UdpSocket::offer_stamped(const Address& to, Bytes datagram) {
   const msghdr message =
       header.prepare(to, datagram, SOL_SOCKET, SO_TIMESTAMPING, std::uint32_t{SOF_TIMESTAMPING_TX_SOFTWARE});
   return sendmsg(socket_.get(), &message, 0) >= 0 ? 0 : errno;
-}
-
-std::optional<Received> UdpSocket::receive(MutableBytes buffer) {
-  if (!tenure::on_air()) return std::nullopt;
-  ReceiveHeader header;
-  msghdr message = header.prepare(buffer);
-  const ssize_t size = recvmsg(socket_.get(), &message, 0);
-  if (size < 0) return std::nullopt;
-  return header.read(message, size);
 }
 
 std::uint32_t UdpSocket::memory(int figure) const {

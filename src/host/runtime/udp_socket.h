@@ -34,6 +34,8 @@ struct ReceiveHeader {
   Received read(msghdr& message, std::size_t size) const;
 };
 
+std::optional<Received> receive_from(int socket, MutableBytes buffer);
+
 // Buffers for taking many small datagrams in one call.
 class ReceiveBatch {
  public:
@@ -87,17 +89,21 @@ class UdpSocket {
  public:
   // Throws if the address cannot be had.
   explicit UdpSocket(const Address& address, const SocketOptions& options = {})
-      : UdpSocket(address, options, false) {}
+      : UdpSocket(address, options, address.text() + ' ' + options.interface + options.membership, false) {}
 
   // Another that sends from the same address and port, with a buffer of its own. It receives nothing.
   // Throws if there can be none.
   UdpSocket twin() const;
 
+  // One that a filter will give arrivals to, and that a successor must therefore have too.
+  UdpSocket receiving_twin(std::uint32_t age) const;
+  std::string name_of_twin(std::uint32_t age) const { return name_ + " twin " + std::to_string(age); }
+
   // Otherwise the first twin does this.
   void expect_twins() const;
 
   // From now on `filter`, which sees a datagram's payload, says which receives it: 0 for this, then each twin
-  // by age. Throws if it cannot be set.
+  // by age. Throws if it cannot be set. A successor's socket has it already.
   void share_with_twins(std::span<const sock_filter> filter);
   void ask_to_hold(int bytes);  // beyond the host's limit, if this process may
 
@@ -109,6 +115,8 @@ class UdpSocket {
   void reopen();
 
   int descriptor() const { return socket_.get(); }
+  void set_time_to_live(int hops);
+
   Address address() const;
   std::uint16_t port() const { return ntohs(address().raw().sin_port); }
 
@@ -141,7 +149,7 @@ class UdpSocket {
 
   bool send(const Address& to, Datagrams datagrams) { return offer(to, datagrams) == 0; }
 
-  std::optional<Received> receive(MutableBytes buffer);
+  std::optional<Received> receive(MutableBytes buffer) { return receive_from(socket_.get(), buffer); }
 
   // Datagrams or whole batches that found the receive buffer full.
   std::uint64_t overflows() const { return earlier_overflows_ + memory(SK_MEMINFO_DROPS); }
@@ -152,8 +160,7 @@ class UdpSocket {
   std::size_t path_mtu(const Address& to) const;
 
  private:
-  UdpSocket(const Address& address, const SocketOptions& options, bool twin);
-  bool is_twin() const { return name_.empty(); }
+  UdpSocket(const Address& address, const SocketOptions& options, std::string name, bool twin);
   void configure(int number);
   void bind_to(int number, const Address& address) const;
   void hear_errors(bool on);
@@ -161,7 +168,9 @@ class UdpSocket {
 
   Descriptor socket_;
   SocketOptions options_;
-  std::string name_;  // by which a successor claims it
+  std::string name_;  // by which a successor claims it, if it is to
+  bool twin_;
+  std::vector<sock_filter> filter_;
   std::uint64_t earlier_overflows_ = 0;
   bool offload_ = false;
   mutable bool shares_port_ = false;

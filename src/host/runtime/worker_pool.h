@@ -24,8 +24,11 @@ class WorkerPool {
 
   // Returns once `job` has run for every number below `count`. A helper that wakes late holds up nothing.
   void run(std::size_t count, std::function<void(std::size_t)> job) {
+    run(count, count / jobs_for_a_helper_, std::move(job));
+  }
+  void run(std::size_t count, std::size_t helpers, std::function<void(std::size_t)> job) {
     const auto round = std::make_shared<Round>(count, std::move(job));
-    for (std::size_t helper = 0; helper < std::min(count / jobs_for_a_helper_, most_helpers_); ++helper) {
+    for (std::size_t helper = 0; helper < std::min(helpers, most_helpers_); ++helper) {
       if (helper == helpers_.size()) boost::asio::post(helpers_.emplace_back(name_).context(), prepare_);
       boost::asio::post(helpers_[helper].context(), [round] { round->work(); });
     }

@@ -18,6 +18,13 @@ Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Med
   set_destinations();
 }
 
+void Agent::follow_offsets() {
+  for (Crosspoint& crosspoint : crosspoints_) {
+    const Destination& spec = plant_->destinations[crosspoint.id()];
+    if (!spec.removed) crosspoint.follow_offset(spec, plant_->edition.made);
+  }
+}
+
 void Agent::take_edition(LocalTime now, const Plant& plant) {
   refresh_put_off();
   for (std::size_t slot = 0; slot < crosspoints_.size(); ++slot) {
@@ -28,6 +35,7 @@ void Agent::take_edition(LocalTime now, const Plant& plant) {
     awaiting_vouching_ -= lines_[slot].awaits_vouching ? 1 : 0;
   }
   arrivals_.forget_flows();
+  armed_.forget();
   plant_ = &plant;
   channel_.take_edition(plant);
   contacts_.take_edition(plant);
@@ -71,12 +79,18 @@ bool Agent::awaits_take(DestinationId destination, FrameNumber frame) {
   return frame >= lines_[slot].attention && crosspoints_[slot].awaits_take(frame);
 }
 
+bool Agent::lacks_media(DestinationId destination, FrameNumber frame) {
+  const std::uint32_t slot = slots_[destination];
+  return frame >= lines_[slot].attention && crosspoints_[slot].lacks_media(frame);
+}
+
 void Agent::played(LocalTime now, const OutputFrame& frame) {
   if (const SteadyTime at = contacts_.clock().at(now); std::exchange(played_at_, at) != at)
     late_before_ = clock_.plant_time(now) - timing::kLateFrame;
   const std::uint32_t slot = slots_[frame.destination];
   Line& line = lines_[slot];
   line.alignment = frame.alignment;
+  line.within_us = std::chrono::ceil<std::chrono::microseconds>(frame.within).count();
   const Mark before = std::exchange(line.mark, Mark::none);
   for (std::size_t level = frame.levels.size(); level-- > 0;) {
     if (frame.levels[level].mark <= Mark::unrouted) continue;
@@ -89,7 +103,9 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
   }
   line.last_frame = frame.frame;
   if (frame.frame >= line.attention) [[unlikely]] {
+    const std::uint64_t fired = takes_.fired;
     crosspoints_[slot].played(frame.frame);
+    if (takes_.fired != fired) contacts_.report_cut_by(rested_at_);
     refresh_later(slot);  // later, since playout may still be using what this would release
   }
   if (line.has_played) [[likely]] {
@@ -121,7 +137,7 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
   } else if (control->has_head_start()) {
     if (on_head_start) on_head_start(now, control->head_start());
   } else if (control->has_hint() && dated_) {
-    on_hint(clock_.plant_time(now), control->hint());
+    on_hint(clock_.plant_time(now), from, control->hint());
   } else if (control->has_push() && dated_) {
     pushes_.add(from, control->push());
     take_in_pushes(now);
@@ -141,19 +157,22 @@ bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
   return std::ranges::equal(flows, plant_->destinations[destination].levels,
                             [&](FlowId flow, const Level& level) {
                               if (!is_flow(flow)) return true;
-                              return flow < plant_->flows.size() && !plant_->flows[flow].removed &&
+                              return plant_->has_flow(flow) && !plant_->flows[flow].removed &&
                                      plant_->flows[flow].format.essence == level.format.essence;
                             });
 }
 
-void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
+void Agent::on_hint(PlantTime now, ProcessId from, const pb::Hint& hint) {
   for (const DestinationId destination : hint.revoked()) {
     if (is_mine(destination) && crosspoints_[slots_[destination]].revoke_hint(hint.key()))
       refresh(slots_[destination]);
   }
-  if (hint.destinations().empty()) return;
-  const bool first_notice = arrivals_.on_hint(now, hint.key());
   const PlantTime not_before = decode_time(hint.not_before());
+  // One that left a frozen replica only when that woke is for a take that has long been decided.
+  const bool has_expired = hint.round() == 0 && now > not_before + timing::kHintLife;
+  if (hint.destinations().empty() || has_expired) return;
+  const bool first_notice = arrivals_.on_hint(now, hint.key());
+  if (hint.round() != 0) armed_.begin(now, from, hint);
   std::span<const std::uint32_t> rest(hint.flows().data(), hint.flows_size());
   for (DestinationId destination : hint.destinations()) {
     if (!is_mine(destination) || plant_->destinations[destination].levels.size() > rest.size()) {
@@ -163,7 +182,8 @@ void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
     Flows flows = decode_flows(rest.first(plant_->destinations[destination].levels.size()));
     rest = rest.subspan(flows.size());
     if (!is_sound(destination, flows)) continue;  // the leader will reject this route
-    crosspoints_[slots_[destination]].hint(hint.key(), flows, now, not_before, decode_time(hint.overdue()));
+    crosspoints_[slots_[destination]].hint(hint.key(), flows, now, not_before, decode_time(hint.overdue()),
+                                           hint.round() != 0);
     work_ += kWorkForATake * crosspoint(destination).in_sight();
     if (work_ < kWorkInATurn) {
       refresh(slots_[destination]);
@@ -171,6 +191,7 @@ void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
       lines_[slots_[destination]].attention = {};
       refresh_later(slots_[destination]);
     }
+    if (hint.round() != 0) armed_.await(destination, plant_->destinations[destination], flows);
     if (first_notice)
       arrivals_.await(destination, flows, first_due(plant_->destinations[destination], not_before));
   }
@@ -250,6 +271,7 @@ LocalTime Agent::poll(LocalTime now) {
   refresh_put_off();
   take_in_pushes(now);
   work_ = 0;
+  if (clock_.locked()) armed_.poll(clock_.plant_time(now));
   activations_.expire(now);
   if (!locked_ && clock_.locked()) {
     locked_ = true;

@@ -8,6 +8,7 @@
 #include "control/setting.h"
 #include "node/agent/activations.h"
 #include "node/agent/aired_note.h"
+#include "node/agent/armed_salvos.h"
 #include "node/agent/arrivals.h"
 #include "node/agent/blemishes.h"
 #include "node/agent/crosspoint.h"
@@ -36,6 +37,7 @@ class Agent final : public Switcher {
 
   // Call it while the node's media still knows the destinations that are removed.
   void take_edition(LocalTime now, const Plant& plant);
+  void follow_offsets();                                      // once the rest of the node has the edition too
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
 
   // That edition removes this node, whose outputs must write no more.
@@ -46,17 +48,20 @@ class Agent final : public Switcher {
 
   void keep_aired_in(AiredDisk disk) { aired_.open(std::move(disk)); }
   void report_stalls(const Stalls& stalls) { contacts_.report_stalls(stalls); }
+  void report_gateways(std::vector<pb::GatewayReport> reports);
   void time_fetches(LocalTime now, bool after_backfill);  // call it before and after backfill is stored
 
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);
   void count(const CounterSink& sink) const;
+  void count_destinations(const EachCounterSink& sink) const;
 
   RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) override;
   StreamTag stream_named(DestinationId destination, FrameNumber frame, std::size_t level) const override {
     return crosspoint(destination).stream_named(frame, level);
   }
   bool awaits_take(DestinationId destination, FrameNumber frame) override;
+  bool lacks_media(DestinationId destination, FrameNumber frame) override;
   bool shares_time() const override { return dated_ == clock_.founded(); }
   void played(LocalTime now, const OutputFrame& frame) override;
 
@@ -109,7 +114,8 @@ class Agent final : public Switcher {
     bool needs_new_frame = false;
     bool has_played = false;  // a frame with no mark
     bool awaits_vouching = false;
-    bool put_off = false;  // it is to be refreshed
+    bool put_off = false;         // it is to be refreshed
+    std::uint16_t within_us = 0;  // if it is `bounded`
   };
   struct Reported {
     Observation observation;
@@ -117,13 +123,14 @@ class Agent final : public Switcher {
     FrameNumber last_frame;
     SteadyTime advanced;                                 // by when that frame was output
     std::array<SteadyTime, std::size(kPlanes)> carried;  // when each plane was last seen to
+    std::uint64_t frames_lost = 0;                       // marked, skipped or late, since it first played
   };
 
   void set_destinations();
   bool is_mine(DestinationId destination) const;
   bool is_sound(DestinationId destination, const Flows& flows) const;
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
-  void on_hint(PlantTime now, const pb::Hint& hint);
+  void on_hint(PlantTime now, ProcessId from, const pb::Hint& hint);
   void refresh(std::size_t slot);
   void refresh_later(std::uint32_t slot);
   void refresh_put_off();
@@ -162,6 +169,8 @@ class Agent final : public Switcher {
   Channel channel_;
   Contacts contacts_;
   Activations activations_;
+  std::vector<pb::GatewayReport> gateways_;
+  SteadyTime gateways_read_;
 
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
   Blemishes blemishes_{*plant_};
@@ -169,6 +178,7 @@ class Agent final : public Switcher {
   LostFrames lost_frames_;
   AiredNote aired_;
   Arrivals arrivals_{media_};
+  ArmedSalvos armed_{media_, channel_};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
   std::vector<Reported> reported_;

@@ -18,6 +18,7 @@ void Crosspoint::write_hand_over(pb::OutputHandOver& out) const {
     append_flows(*to.mutable_from(), run.from);
     append_flows(*to.mutable_to(), run.to);
     to.set_frame(run.frame.value);
+    to.set_due(epoch_ns(run.due));
   };
   encode(id_, timeline_, *out.mutable_timeline());
   for (std::size_t i = 0; i < timeline_.takes.size(); ++i)
@@ -46,6 +47,7 @@ void Crosspoint::inherit(const pb::OutputHandOver& old) {
     run.from = decode_flows(from.from());
     run.to = decode_flows(from.to());
     run.frame = {from.frame()};
+    run.due = decode_time(from.due());
     return run;
   };
   timeline_ = decode(old.timeline());
@@ -118,7 +120,9 @@ void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision sett
     output.set_mark(static_cast<std::uint32_t>(line.mark));
     output.set_marked_level(line.marked_level);
     output.set_alignment(static_cast<std::uint32_t>(line.alignment));
+    output.set_within_us(line.within_us);
     output.set_has_played(line.has_played);
+    output.set_frames_lost(reported_[slot].frames_lost);
   }
   encode(era_, *out.mutable_era());
   out.set_revision(set_aside_.empty() ? revision_ : understood_.first);
@@ -176,8 +180,10 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
     line.mark = static_cast<Mark>(output.mark());
     line.marked_level = output.marked_level();
     line.alignment = static_cast<Alignment>(output.alignment());
+    line.within_us = output.within_us();
     line.has_played = output.has_played();
-    reported_[slot].changed = report_number_ + 1;  // the replicas hold the old process's observations
+    reported_[slot].frames_lost = output.frames_lost();  // what this process marked off air was no loss
+    reported_[slot].changed = report_number_ + 1;        // the replicas hold the old process's observations
     refresh(slot);
     // The note is written whole, so its next write would drop the old process's marks.
     aired_.note(plant_->destinations[crosspoints_[slot].id()], crosspoints_[slot]);

@@ -86,7 +86,7 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
 bool Agent::is_of_later_edition(const pb::Timeline& message) const {
   const auto has_unknown = [&](const WireFlows& flows) {
     return std::ranges::any_of(
-        flows, [&](FlowId flow) { return is_flow(flow) && flow >= plant_->flows.size(); }, decode_flow);
+        flows, [&](FlowId flow) { return is_flow(flow) && !plant_->has_flow(flow); }, decode_flow);
   };
   if (message.destination() >= slots_.size()) return message.destination() < kMaxFlows;
   return is_mine(message.destination()) &&

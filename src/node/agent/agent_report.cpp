@@ -54,6 +54,16 @@ void Agent::send_holdings(ProcessId to, const pb::AskHoldings& asked) {
   channel_.send(to, message);
 }
 
+void Agent::report_gateways(std::vector<pb::GatewayReport> reports) {
+  gateways_ = std::move(reports);
+  gateways_read_ = contacts_.clock().now();
+}
+
+void Agent::count_destinations(const EachCounterSink& sink) const {
+  for (std::size_t slot = 0; slot < reported_.size(); ++slot)
+    sink("frames_lost", crosspoints_[slot].id(), reported_[slot].frames_lost);
+}
+
 // The part of a report that is the same for every replica.
 pb::Report Agent::survey(LocalTime now) {
   pb::Report report;
@@ -74,13 +84,15 @@ pb::Report Agent::survey(LocalTime now) {
     stray.set_destination(id);
     stray.set_revision(is_mine(id) ? crosspoint(id).timeline().revision : 0);
   }
+  for (const pb::GatewayReport& gateway : gateways_)
+    (*report.add_gateways() = gateway)
+        .set_age(gateway.age() + (contacts_.clock().now() - gateways_read_).count());
   if (!locked_) return report;
 
   const PlantTime time = clock_.plant_time(now);
   report.set_clock_bound(clock_.bound(now).count());
   for (const Plane plane : kPlanes) report.add_plane_bounds(clock_.bound_by(now, plane).count());
   report.set_write_ahead(media_.write_ahead().count());
-  report.set_loses_packets(media_.keeps_losing_packets());
   report.set_decided_through(epoch_ns(time));
   PlantTime told = time;
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
@@ -122,6 +134,8 @@ void Agent::note_losses(const Line& line, const OutputFrame& frame, bool late) {
   if (skipped) blemishes_.note_skipped(frame, line.last_frame + 1);
   if (line.mark != Mark::none) blemishes_.note(frame, line.mark, line.marked_level);
   if (!line.has_played) return;
+  reported_[slots_[frame.destination]].frames_lost +=
+      (skipped ? frame.frame - line.last_frame - 1 : 0) + (late || line.mark != Mark::none ? 1 : 0);
   if (skipped) lost_frames_.note(frame.destination, line.last_frame + 1, frame.frame, Mark::none, 0);
   if (line.mark != Mark::none) {
     lost_frames_.note(frame.destination, frame.frame, frame.frame + 1, line.mark, line.marked_level);
@@ -159,7 +173,8 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
                    .marked_level = line.mark == Mark::none ? std::uint8_t{0} : line.marked_level,
                    .alignment = line.alignment,
                    .losses = lost_frames_.review(destination, plant_->destinations[destination].rate,
-                                                 line.last_frame, media_.is_swamped())};
+                                                 line.last_frame, media_.is_swamped()),
+                   .within_us = line.within_us};
   // A clock that has gone back holds up the output, and makes its last frame look new.
   const Nanos oldest = timing::frame_age(plant_->destinations[destination].rate);
   if (due_at(plant_->destinations[destination], line.last_frame) < now - oldest ||
@@ -169,8 +184,13 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
   }
   std::optional<Protection> weakest;
   for (FlowId flow : seen.active) {
-    if (is_flow(flow))
-      weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, flow));
+    if (!is_flow(flow)) continue;
+    weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, whole_flow(flow)));
+    for (const Plane plane : kPlanes) {
+      std::uint8_t& spells = seen.loss_spells[static_cast<int>(plane)];
+      if (plant_->destinations[destination].planes.has(plane))
+        spells = std::max<std::size_t>(spells, media_.loss_spells(whole_flow(flow), plane));
+    }
   }
   // Clocks that the two planes do not prove together, neither would alone.
   const auto is_for_clocks = [](Mark mark) {
@@ -201,7 +221,7 @@ PlaneSet Agent::carriers(std::size_t slot, const Observation& seen) {
   PlaneSet now;
   for (const FlowId flow : seen.active) {
     if (!is_flow(flow) || seen.protection == Protection::both) continue;
-    const PlaneSet by = media_.carriers(crosspoints_[slot].id(), flow);
+    const PlaneSet by = media_.carriers(crosspoints_[slot].id(), whole_flow(flow));
     if (by.red || by.blue || seen.mark == Mark::none) now = {now.red && by.red, now.blue && by.blue};
   }
   const auto lately = [&](Plane plane) {
@@ -229,8 +249,11 @@ void Agent::add_observations(std::uint64_t since, pb::Report& report) const {
     out.set_lost_level(seen.losses.level);
     out.set_lost_unbroken(seen.losses.unbroken);
     out.set_unsent(seen.unsent);
+    out.set_within_us(seen.within_us);
     out.set_red_fails(!seen.carriers.red);
     out.set_blue_fails(!seen.carriers.blue);
+    out.set_red_loss_spells(seen.loss_spells[static_cast<int>(Plane::red)]);
+    out.set_blue_loss_spells(seen.loss_spells[static_cast<int>(Plane::blue)]);
   }
 }
 

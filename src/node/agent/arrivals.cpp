@@ -51,7 +51,7 @@ bool Arrivals::on_push(PlantTime now, ProcessId replica, const pb::Push& push, b
 }
 
 void Arrivals::await(DestinationId destination, const Flows& flows, FrameNumber from) {
-  for (const FlowId flow : flows) {
+  for (const FlowId flow : whole_flows(flows)) {
     if (is_flow(flow) && !media_.begun(destination, flow, std::max(from, media_.next_frame(destination))))
       watches_.back().awaited.push_back({destination, flow, from});
   }

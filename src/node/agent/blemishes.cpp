@@ -15,7 +15,7 @@ constexpr std::size_t kMostRepeated = 1'000;
 
 Flows route_of(const OutputFrame& frame) {
   Flows route;
-  for (const OutputLevel& each : frame.levels) route.push_back(each.flow);
+  for (const OutputLevel& each : frame.levels) route.push_back(with_channels(each.flow, each.channels));
   return route;
 }
 
@@ -24,6 +24,7 @@ pb::Blemish one_frame(const Plant& plant, DestinationId destination, const Flows
   one.set_destination(destination);
   one.set_first_frame(frame.value);
   one.set_last_frame(frame.value);
+  one.set_first_offset(plant.destinations[destination].times().offset_of(frame).count());
   append_flows(*one.mutable_active(), route);
   for (std::string& name : source_names(plant, destination, route)) one.add_sources(std::move(name));
   return one;
@@ -35,7 +36,6 @@ void set_removed(const Destination& spec, pb::Blemish& run) {
   for (const Level& level : spec.levels) removed.add_levels(level.name);
   removed.set_rate_num(spec.rate.num);
   removed.set_rate_den(spec.rate.den);
-  removed.set_link_offset(spec.link_offset.count());
 }
 
 }  // namespace
@@ -90,6 +90,7 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
     if (run.frames() == 0) {
       run.set_destination(destination);
       run.set_first_frame(first.value);
+      run.set_first_offset(spec.times().offset_of(first).count());
       run.set_mark(static_cast<std::uint32_t>(mark));
       run.set_marked_level(level);
       append_flows(*run.mutable_active(), route);
@@ -97,6 +98,7 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
       if (mark != Mark::none) run.set_source(source_names(*plant_, destination, route)[level]);
     }
     run.set_last_frame(last.value);
+    run.set_end_offset(spec.times().offset_of(last + 1).count());
     run.set_frames(run.frames() + (last - first + 1));
   };
   std::vector<MarkedSpan>& runs = runs_[destination];
@@ -106,7 +108,10 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
     return due_at(spec, frame).time_since_epoch() / timing::kRunReminder;
   };
   if (!run.blemish.open() || minute_of(last) != minute_of({run.blemish.last_frame()})) run.changed = 0;
-  if (run.tail.frames() == 0) run.own_last = run.blemish.last_frame();
+  if (run.tail.frames() == 0) {
+    run.own_last = run.blemish.last_frame();
+    run.own_end_offset = run.blemish.end_offset();
+  }
   extend(run.blemish);
   if (level == run.blemish.marked_level()) return run.tail.Clear();
   extend(run.tail);
@@ -119,6 +124,7 @@ void Blemishes::split_off_tail(std::vector<MarkedSpan>& runs) {
   MarkedSpan& run = runs.back();
   pb::Blemish tail = std::exchange(run.tail, {});
   run.blemish.set_last_frame(run.own_last);
+  run.blemish.set_end_offset(run.own_end_offset);
   run.blemish.set_frames(run.blemish.frames() - tail.frames());
   run.changed = 0;
   runs.push_back({std::move(tail)});

@@ -48,6 +48,7 @@ class Blemishes {
     std::optional<PlantTime> left_at = std::nullopt;  // when the time went back from it, or its output went
     pb::Blemish tail = {};  // its frames since `own_last`, on which only later levels were marked
     std::int64_t own_last = 0;
+    std::int64_t own_end_offset = 0;
     std::optional<PlantTime> held_since = std::nullopt;  // by most replicas, as it is
   };
 

@@ -75,7 +75,7 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   }
   if (active_.empty()) start(next);
   follow_tags();
-  note_misses(next);
+  note_misses(std::max(media_.unwritten_from(id_), started_));
 }
 
 // A level that is astray goes on meaning the stream that it cut to. Any other means what the timeline says.
@@ -137,10 +137,11 @@ const Take* Crosspoint::find_same(const Take& take) const {
                          ? timeline_.find(take.entry, take.place)
                          : std::to_address(std::ranges::find(takes, take.key, &Take::key));
   const bool found = same != nullptr && same != takes.data() + takes.size();
-  // One that has been brought forward begins afresh, unless it has fired.
-  return found && same->key == take.key && (same->place == take.place || has_fired(same - takes.data()))
-             ? same
-             : nullptr;
+  if (!found || same->key != take.key) return nullptr;
+  // One that is brought forward starts afresh, unless it has fired. One that a change of link offset has
+  // moved may have cut already.
+  const bool is_retimed = timeline_.revision != 0 && same->reschedules == take.reschedules;
+  return same->place == take.place || is_retimed || has_fired(same - takes.data()) ? same : nullptr;
 }
 
 Crosspoint::TakeProgress Crosspoint::carry_over(const Take& take, PlantTime now) {
@@ -169,7 +170,7 @@ void Crosspoint::note_wait(TakeProgress& run, const Take& take) const {
     run.starved_since = *run.starved_since + (waited - timing::kStarvation / 4 / period);
   if (run.state != TakeState::overtaken) return;
   const auto lacking = std::ranges::find_if(
-      take.flows, [&](FlowId flow) { return is_flow(flow) && !media_.begun(id_, flow, next); });
+      take.flows, [&](FlowId flow) { return is_flow(flow) && !media_.begun(id_, whole_flow(flow), next); });
   if (lacking == take.flows.end()) {
     run.lacking = kNoFlow;
     if (run.starved_since && (run.starved_until - *run.starved_since) * period < timing::kStarvation)
@@ -218,14 +219,17 @@ void Crosspoint::accept_vouching(const pb::Timeline& older) {
   awaits_vouching_ = std::ranges::any_of(timeline_.takes, &Take::late);
 }
 
-void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue) {
+void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue,
+                      bool armed) {
   if (std::ranges::count(timeline_.takes, key, &Take::key) != 0) return;
   const PlantTime soonest = std::clamp(not_before, now, now + timing::kRequestLife);
   FrameNumber from = first_due(spec_, not_before);
+  FrameNumber wait_until = first_due(spec_, soonest + timing::hint_wait(armed));
   // The leader may be counting on an earlier one. Repeats mean trouble, which a moment's wait will not
   // outlast.
   if (const auto known = std::ranges::find(hints_, key, &Hint::key); known != hints_.end()) {
     from = std::min(from, known->from);
+    wait_until = std::max(wait_until, known->wait_until);
     overdue = {};
     hints_.erase(known);
   }
@@ -234,7 +238,7 @@ void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_be
       {.key = key,
        .flows = std::move(flows),
        .from = from,
-       .wait_until = first_due(spec_, soonest + timing::kHintWait),
+       .wait_until = wait_until,
        .expires = first_due(spec_, soonest + timing::kHintLife),
        .rescued = overdue == PlantTime{} ? kNever : first_due(spec_, std::max(overdue, now + kWriteAhead))});
 }
@@ -255,25 +259,34 @@ RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
     wait = wait || (take.late && take.frame == frame);
   }
   bool ready = cuts && prepare_cut(frame, last_chance);
-  while (last_chance && cuts && !ready && leave_out_starved()) ready = prepare_cut(frame, true);
+  while (last_chance && cuts && !ready && leave_out_starved(frame)) ready = prepare_cut(frame, true);
   cut_frame_ = ready ? frame : kNever;
   return {ready ? &cut_ : &active_, !last_chance && (wait || (cuts && !ready))};
 }
 
-// A source that has made a take miss once is not waited for again.
 bool Crosspoint::awaits_take(FrameNumber frame) {
-  look_ahead(frame);
-  for (std::size_t i = 0; !active_.empty() && i < runs_.size(); ++i) {
-    if (fires_on(i, frame) && !runs_[i].starved_since) return !prepare_cut(frame, true);
-  }
-  return std::ranges::count(hints_, frame, &Hint::rescued) != 0;
+  if (lacks_media(frame)) return true;
+  return !has_first_try(frame) && std::ranges::count(hints_, frame, &Hint::rescued) != 0;
 }
 
+bool Crosspoint::lacks_media(FrameNumber frame) { return has_first_try(frame) && !prepare_cut(frame, true); }
+
+// A source that has made a take miss once is not waited for again.
+bool Crosspoint::has_first_try(FrameNumber frame) {
+  look_ahead(frame);
+  for (std::size_t i = 0; !active_.empty() && i < runs_.size(); ++i) {
+    if (fires_on(i, frame) && !runs_[i].starved_since) return true;
+  }
+  return false;
+}
+
+// A take misses once a frame is written without it, from its own on. So one whose frame a stall has left out
+// is still to fire, and no frame from the named one shows the old sources.
 bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
   const Take& named = timeline_.takes[take];
   if (has_fired(take) || named.yields) return false;
   if (SABOTAGED("fire-late")) return named.frame <= frame;
-  if (named.frame != frame || named.late || runs_[take].state != TakeState::accepted) return false;
+  if (named.frame > frame || named.late || runs_[take].state != TakeState::accepted) return false;
   return named.frame == named.place || !superseded(take, frame + 1);
 }
 
@@ -318,18 +331,18 @@ bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
 
 // Of a level of the cut. The last of a spare's earlier stream is not the media that a take waits for.
 bool Crosspoint::is_ready(std::size_t level, FrameNumber frame) const {
-  return media_.complete(id_, cut_[level], frame) &&
-         (cut_tags_[level] == kUntagged ||
-          !media_.has_other_stream(id_, cut_[level], frame, cut_tags_[level]));
+  const FlowId flow = whole_flow(cut_[level]);
+  return media_.complete(id_, flow, frame) &&
+         (cut_tags_[level] == kUntagged || !media_.has_other_stream(id_, flow, frame, cut_tags_[level]));
 }
 
-// A take that was rescheduled onto this frame, or a repair, must not make the others miss and split their
-// salvos.
-bool Crosspoint::leave_out_starved() {
+// A take that was rescheduled or stalled onto this frame, or a repair, must not make the others miss and
+// split their salvos.
+bool Crosspoint::leave_out_starved(FrameNumber frame) {
   bool any = false;
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
-    if (!runs_[i].short_of_media || has_missed(runs_[i].state) || (take.frame == take.place && !take.repair))
+    if (!runs_[i].short_of_media || has_missed(runs_[i].state) || (take.place == frame && !take.repair))
       continue;
     miss(i);
     any = true;
@@ -371,8 +384,8 @@ void Crosspoint::note_cut(FrameNumber frame) {
   if (frame <= starts_) {
     if (lost_a_take_) in_doubt.set();
     for (std::size_t i = 0; i < runs_.size(); ++i) {
-      if (predates_start(i) && !has_fired(i) && !fires_on(i, frame))
-        in_doubt |= levels_of(timeline_.takes[i]);
+      const bool left_out = !fires_on(i, frame) || keeps_all(own_levels(i, frame + 1));
+      if (predates_start(i) && !has_fired(i) && left_out) in_doubt |= levels_of(timeline_.takes[i]);
     }
     in_doubt &= ~unmarked_;
   }
@@ -396,6 +409,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
       credited[level] = true;
     }
     run.frame = frame;
+    run.due = due_at(spec_, frame);
     if (SABOTAGED("fire-late")) run.state = TakeState::accepted;
     run.become(keeps_all(run.to) ? unplayed(i) : TakeState::cut);
     ++counts_.fired;
@@ -452,8 +466,10 @@ void Crosspoint::note_misses(FrameNumber next) {
 void Crosspoint::miss(std::size_t take) {
   TakeProgress& run = runs_[take];
   run.become(TakeState::missed);
-  if (run.short_of_media && !run.starved_since) run.starved_since = timeline_.takes[take].frame;
   run.missed_at = media_.next_frame(id_);
+  // Frames that a stall left out say nothing of the source.
+  if (run.short_of_media && !run.starved_since)
+    run.starved_since = std::max(timeline_.takes[take].frame, run.missed_at - 1);
   ++counts_.missed;
 }
 
@@ -520,12 +536,23 @@ void Crosspoint::adjust_holds() {
   });
 }
 
+void Crosspoint::follow_offset(const Destination& spec, PlantTime made) {
+  if (spec.offset_changes == spec_.offset_changes) return;
+  spec_ = spec;
+  prefetch_frames_ = timing::prefetch(spec.times().longest_from(made)) / frame_period(spec.rate) + 1;
+  for (const Hold& held : holds_) {  // so that each flow is kept for as long as the new offset needs
+    media_.hold(id_, held.flow, std::max(held.from, media_.next_frame(id_)));
+    media_.release(id_, held.flow);
+  }
+}
+
 void Crosspoint::release_all() {
   for (const Hold& held : std::exchange(holds_, {})) media_.release(id_, held.flow);
 }
 
 void Crosspoint::hold(FlowId flow, FrameNumber from) {
   if (!is_flow(flow)) return;
+  flow = whole_flow(flow);
   const auto held = std::ranges::find(holds_, flow, &Hold::flow);
   if (held == holds_.end()) {
     media_.hold(id_, flow, from);

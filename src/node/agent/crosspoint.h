@@ -29,18 +29,21 @@ class Crosspoint {
 
   void update(Timeline timeline, PlantTime now = {});
   void accept_vouching(const pb::Timeline& older);  // a timely push wins, whichever comes first
-  void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue = {});
+  void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue = {},
+            bool armed = false);
   bool revoke_hint(SalvoKey key);  // returns whether it had one
   void forget_revision() { timeline_.revision = 0; }
 
   RouteChoice choose(FrameNumber frame, bool last_chance);
   bool awaits_take(FrameNumber frame);
+  bool lacks_media(FrameNumber frame);
   void played(FrameNumber frame);
   void note_unmarked(std::size_t level) { unmarked_.set(level); }
 
   // Holds what is played, about to be played or hinted, and releases the rest.
   void adjust_holds();
-  void release_all();  // for a destination that is removed
+  void follow_offset(const Destination& spec, PlantTime made);  // of an edition made then
+  void release_all();                                           // for a destination that is removed
 
   // Before this frame, choose() would give active() at once and played() would do nothing.
   FrameNumber attention() const;
@@ -86,6 +89,7 @@ class Crosspoint {
     Flows from;  // also kKeepFlow where nobody can say what played; if it was skipped, all that did
     Flows to;
     FrameNumber frame;
+    PlantTime due;  // if it cut: a change of link offset that comes late gives that frame another time
 
     void become(TakeState next) { advance(Holder::node, state, next); }
   };
@@ -120,7 +124,8 @@ class Crosspoint {
   bool fires_on(std::size_t take, FrameNumber frame) const;
   bool prepare_cut(FrameNumber frame, bool last_chance);
   bool is_ready(std::size_t level, FrameNumber frame) const;
-  bool leave_out_starved();
+  bool has_first_try(FrameNumber frame);
+  bool leave_out_starved(FrameNumber frame);
   bool cuts_without(std::size_t take, std::size_t level) const;
   Nanos starved(std::size_t take) const;
   void note_misses(FrameNumber next);

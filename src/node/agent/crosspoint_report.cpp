@@ -26,7 +26,8 @@ void Crosspoint::report(pb::Report& report) const {
     const TakeProgress& run = runs_[i];
     // One that was wanted again may have cut while a leader, by an older report, gave it another frame.
     // If the time has gone back since a cut, silence would not tell of it.
-    const bool plain = run.state == TakeState::cut && run.frame == take.frame && !take.yields &&
+    const bool plain = run.state == TakeState::cut && run.frame == take.frame &&
+                       run.due == due_at(spec_, run.frame) && !take.yields &&
                        take.frame < media_.next_frame(id_) && as_foretold(take, before, run.from, run.to);
     // The log folds a take that yields only if it changes nothing, whatever it did here.
     const bool foretells = has_aired(run.state) && !take.yields;
@@ -75,7 +76,7 @@ void Crosspoint::explain_miss(std::size_t take, pb::Miss& miss) const {
   miss.set_due(epoch_ns(due));
   if (run.short_of_media || (run.lacking != kNoFlow && !run.displaced)) {
     miss.set_step(pb::Miss::MEDIA);
-    miss.set_flow(run.lacking);
+    miss.set_flow(whole_flow(run.lacking));
   } else if (run.displaced) {
     miss.set_step(pb::Miss::DISPLACED);
   } else if (run.heard_too_late && run.named_at >= due) {
@@ -99,6 +100,7 @@ pb::TakeReport& Crosspoint::add_report(SalvoKey key, const TakeProgress& run, pb
   append_flows(*reported.mutable_from(), run.from);
   append_flows(*reported.mutable_to(), run.to);
   reported.set_frame(run.frame.value);
+  reported.set_due(epoch_ns(run.due));
   return reported;
 }
 

@@ -1,5 +1,7 @@
 #include "node/agent/lost_frames.h"
 
+#include <utility>
+
 #include "control/timing.h"
 
 namespace fabric {

@@ -1,6 +1,7 @@
 #include "node/core/big_slots.h"
 
 #include "base/wire/video.h"
+#include "mesh/share_out.h"
 
 namespace fabric {
 namespace {
@@ -12,14 +13,14 @@ constexpr std::size_t kDrawnPiece = 1'000'000;  // whole pixel groups
 // Black must cost no more than a picture, or a node that fell behind once would never catch up.
 void BigSlots::fill(const Format& format, FrameNumber frame, std::span<const Wanted> wanted) {
   const auto picture_of = [&](FlowId flow) {
-    return flow == kNoFlow ? nullptr : feeds_.find(flow)->picture(frame);
+    return flow == kNoFlow ? Bytes() : feeds_.find(flow)->picture(frame);
   };
   const auto is_filled = [&](const Wanted& each) {
     return outputs_[each.index].filled == std::pair(each.flow, frame);
   };
   // First, since one of these may be drawn from another's slot.
   for (const Wanted& each : wanted) {
-    if (!is_filled(each) && picture_of(each.flow) != ring_.room(each.index)) evict(each.index, 0);
+    if (!is_filled(each) && picture_of(each.flow).data() != ring_.room(each.index)) evict(each.index, 0);
   }
   draw_pieces(format);
 
@@ -30,8 +31,8 @@ void BigSlots::fill(const Format& format, FrameNumber frame, std::span<const Wan
     if (each.flow != kNoFlow) output.black_frames = 0;
     if (output.black_frames == ring_.slot_count(each.index)) continue;
     const MutableBytes room = ring_.begin(each.index).first(format.max_frame_bytes());
-    if (const std::uint8_t* picture = picture_of(each.flow); picture != room.data())
-      add_pieces(room, picture);
+    if (const Bytes picture = picture_of(each.flow); picture.data() != room.data())
+      add_pieces(format.compressed() ? room.first(picture.size()) : room, picture.data());
   }
   draw_pieces(format);
 }
@@ -46,6 +47,7 @@ void BigSlots::published(FrameNumber frame, const Wanted& shown) {
     return;
   }
   Feed& feed = *feeds_.find(shown.flow);
+  if (feed.packing().format().compressed()) return;  // a slot has no room for the length before its frame
   for (std::uint32_t ahead = 0; ahead < slots - kOutputFramesKept; ++ahead) {
     std::uint8_t* const room = ring_.room(shown.index, ahead);
     const Feed* tenant = tenant_of(shown.index, ahead);
@@ -85,11 +87,12 @@ void BigSlots::add_pieces(MutableBytes to, const std::uint8_t* from) {
 }
 
 void BigSlots::draw_pieces(const Format& format) {
-  if (pieces_.empty()) return;
-  io_.spread(pieces_.size(), [&](std::size_t piece) {
-    const auto [to, from] = pieces_[piece];
-    from != nullptr ? copy_short(to.data(), {from, to.size()}) : wire::fill_black(format, to);
-  });
+  share_out(
+      io_, pieces_, [](const Piece& piece) { return piece.to.size(); },
+      [&](const Piece& piece) {
+        const auto [to, from] = piece;
+        from != nullptr ? copy_short(to.data(), {from, to.size()}) : wire::fill_black(format, to);
+      });
   pieces_.clear();
 }
 

@@ -1,8 +1,9 @@
 // Gets big pictures into their slots of the ring, with as few passes over their bytes as can be.
 //
 // A destination lends its next few slots to the feed that it is playing, so that packets go straight there.
-// Anything else that a slot is to show is drawn, by all threads. Neither decides what plays: a slot is not
-// published until playout has, and a feed takes its picture back from a slot that is wanted for another.
+// Anything else that a slot is to show is drawn, by as many threads as that is worth. Neither decides what
+// plays: a slot is not published until playout has, and a feed takes its picture back from a slot that is
+// wanted for another.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -19,7 +20,7 @@ class BigSlots {
 
   struct Wanted {
     std::size_t index = 0;
-    FlowId flow = kNoFlow;  // whose picture is whole, or none for black
+    FlowId flow = kNoFlow;  // whose picture is whole, or none for black, unless it is compressed
   };
 
   // Puts those pictures in the destinations' next slots, unless they are there.
@@ -28,8 +29,16 @@ class BigSlots {
   // That slot has been published.
   void published(FrameNumber frame, const Wanted& shown);
 
+  // Or it has been published with the name of another's picture, and holds nothing of use.
+  void passed_over(std::size_t index) {
+    outputs_[index].filled = {kNoFlow, {}};
+    outputs_[index].black_frames = 0;
+  }
+
   // Before the destination's ring is unmapped.
   void remove(std::size_t index);
+
+  void start_afresh() { outputs_.clear(); }  // in other rings, if it has published none
 
  private:
   struct Output {

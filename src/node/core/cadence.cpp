@@ -14,7 +14,7 @@ Packing::Packing(const Format& format)
       unit_bytes_(format.essence == Essence::audio   ? format.samples_per_packet * format.instant_bytes()
                   : format.essence == Essence::video ? format.max_frame_bytes()
                                                      : format.data_bytes),
-      packet_bytes_((unit_bytes_ + per_unit_ - 1) / per_unit_),
+      packet_bytes_(packet_bytes(unit_bytes_)),
       unit_rate_(format.essence == Essence::audio ? Rate{kSampleRate, format.samples_per_packet}
                                                   : format.rate) {}
 

@@ -35,6 +35,14 @@ class Packing {
 
   // A picture is cut into equal parts as it lies in memory, and the last is padded. Data may be shorter.
   std::size_t packet_bytes() const { return packet_bytes_; }
+
+  // A compressed frame, behind its length, has as many packets as any other. They are only as large as it
+  // needs. So every number is sent, at an even pace, and a small frame leaves no tail to send or to repair.
+  std::size_t packet_bytes(std::size_t frame_bytes) const {
+    return (length_bytes() + frame_bytes + per_unit_ - 1) / per_unit_;
+  }
+  std::size_t length_bytes() const { return format_.compressed() ? kFrameLengthBytes : 0; }
+
   Rate unit_rate() const { return unit_rate_; }
   Rate packet_rate() const { return {unit_rate_.num * per_unit_, unit_rate_.den}; }
   PlantTime capture_time(std::int64_t unit) const { return frame_start(FrameNumber{unit}, unit_rate_); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mesh/share_out.h"
 #include "node/core/feeds.h"
 
 namespace fabric {
@@ -10,9 +11,8 @@ namespace {
 constexpr Nanos kLately = 200ms;
 constexpr Nanos kLongestWait = 1s;
 
-// Half a megabyte of 1080p50, which a receiver takes in one turn, or less where its sockets could not hold
-// that.
-Nanos big_period(const Io& io) { return io.burst_room() >= 1 << 20 ? 2ms : 500us; }
+// A call costs as much as copying half a batch. This many packets fill one at any MTU.
+constexpr std::int64_t kBatchPackets = 42;
 
 static_assert(std::is_same_v<decltype(ClockStamp::bytes), wire::RunStamp>);
 
@@ -53,7 +53,6 @@ void Capture::take_edition(const Plant& plant, ProcessId self, const InputOf& in
     sender.foreign_bound = plant.flows[flow].locked_within.value_or(0ns);
     if (format.essence != Essence::audio) shutter_.add_rate(format.rate);
   }
-  any_big_ = std::ranges::any_of(flows, [&](FlowId flow) { return plant.flows[flow].format.big(); });
 }
 
 // What was sent from far ahead could be held up on its way, and play when its time came.
@@ -88,21 +87,9 @@ ClockStamp Capture::read_clock(LocalTime now) {
   return stamp;
 }
 
-LocalTime Capture::poll_big(LocalTime now) {
-  if (!any_big_ || !running()) return LocalTime::max();
-  const Nanos since = abs(clock_.plant_time(clock_.surely_passed(now)) - polled_);
-  const Nanos period = big_period(io_);
-  if (since < period * 3 / 4) return now + (period - since);
-  const ClockStamp stamp = read_clock(now);
-  for (Sender& sender : senders_) {
-    if (sender.due <= polled_ && sender.cadence.packing().format().big()) send_due(now, sender, stamp);
-  }
-  take_big_pictures(now, stamp);
-  return now + period;
-}
-
-void Capture::poll(LocalTime now) {
+void Capture::poll(LocalTime now, bool full_batches) {
   if (!running()) return;
+  full_batches_ = full_batches;
   const ClockStamp stamp = read_clock(now);
   prefetch<true>(senders_.data(), senders_.size() * sizeof(Sender));
   for (const Sender& sender : senders_) {
@@ -124,7 +111,7 @@ void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
   const ClockStamp own = sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound) : stamp;
   const Packing& packing = sender.cadence.packing();
   const bool big = packing.format().big();
-  const PacketNumber end = sender.cadence.next_after(polled_);
+  PacketNumber end = sender.cadence.next_after(polled_);
   if (sender.next == PacketNumber{}) {
     sender.next = end;
   } else if (polled_ - sender.due > retention_) {  // no destination could still use these
@@ -136,6 +123,9 @@ void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
     sender.next =
         std::max(sender.next, std::min(end, packing.first_at(timed_from_) + packing.packets_per_unit()));
   if (!sender.present) sender.next = std::max(sender.next, end);
+  if (const std::int64_t odd = (end - sender.next) % kBatchPackets;
+      big && full_batches_ && odd > 0 && odd < kBatchPackets / 2)
+    end = end - odd;
   while (sender.next < end) {
     if (big && packing.unit_of(sender.next) != sender.picture_frame && sender.input->stands_alone()) {
       big_shots_.push_back(aim(sender, packing.unit_of(sender.next)));
@@ -169,7 +159,8 @@ Run Capture::capture_run(LocalTime now, Sender& sender, std::size_t most) {
     const std::size_t part = sender.next.value - unit * packing.packets_per_unit();
     run.count = std::min<std::size_t>(most, packing.packets_per_unit() - part);
     if (sender.picture == nullptr) return run;
-    run.data = sender.picture + part * packet_bytes;
+    run.packet_bytes = packing.packet_bytes(sender.picture_bytes);
+    run.data = sender.picture + part * run.packet_bytes;
     run.tag = sender.picture_tag;
     forwarder_.keep(now, sender.picture_hold);
     return run;
@@ -202,8 +193,7 @@ Capture::Shot Capture::aim(Sender& sender, std::int64_t unit) {
   sender.picture_hold.reset();
   const SendBuffers::Room room = buffers_.take(padded);
   sender.picture_hold = room.hold;
-  std::fill(room.data + packing.unit_bytes(), room.data + padded, 0);
-  return {&sender, shutter_.frame(packing.capture_time(unit)), {room.data, packing.unit_bytes()}};
+  return {&sender, shutter_.frame(packing.capture_time(unit)), room.data};
 }
 
 void Capture::borrow(Sender& sender, std::int64_t unit) {
@@ -211,26 +201,33 @@ void Capture::borrow(Sender& sender, std::int64_t unit) {
   sender.picture_frame = unit;
   sender.picture_tag = sender.tag;
   sender.picture = picture.get();
+  sender.picture_bytes = sender.cadence.packing().unit_bytes();
   sender.picture_hold = std::move(picture);
 }
 
 void Capture::take(const Shot& shot) {
   Sender& sender = *shot.sender;
-  const bool given = sender.input->picture(FrameNumber{sender.picture_frame}, shot.captured, shot.room);
-  sender.picture = given ? shot.room.data() : nullptr;
+  const Packing& packing = sender.cadence.packing();
+  const MutableBytes content(shot.room + packing.length_bytes(), packing.unit_bytes());
+  const std::size_t size = sender.input->picture(FrameNumber{sender.picture_frame}, shot.captured, content);
+  sender.picture = size > 0 ? shot.room : nullptr;
+  sender.picture_bytes = size;
+  if (packing.format().compressed()) wire::put32(shot.room, size);
+  std::fill(content.data() + size, shot.room + packing.packets_per_unit() * packing.packet_bytes(size), 0);
 }
 
 void Capture::show_to_tap(const Sender& sender) {
   if (sender.picture == nullptr || sender.tap == nullptr) return;
   sender.tap->take_picture(FrameNumber{sender.picture_frame},
-                           {sender.picture, sender.cadence.packing().unit_bytes()});
+                           {sender.picture + sender.cadence.packing().length_bytes(), sender.picture_bytes});
 }
 
 // After a stall, a sender may need several in turn.
 void Capture::take_big_pictures(LocalTime now, const ClockStamp& stamp) {
   while (!big_shots_.empty()) {
     const std::vector<Shot> shots = std::exchange(big_shots_, {});
-    io_.spread(shots.size(), [&](std::size_t number) { take(shots[number]); });
+    share_out(
+        io_, shots, [](const Shot& shot) { return shot.sender->cadence.packing().unit_bytes(); }, take);
     for (const Shot& shot : shots) {
       show_to_tap(*shot.sender);
       send_due(now, *shot.sender, stamp);

@@ -29,10 +29,7 @@ class Capture {
   void watch(LocalTime now);
 
   // Sends every packet that is due, each flow's as one run.
-  void poll(LocalTime now);
-
-  // Big pictures wait for no slot, which would make bursts of megabytes. Returns when to call again.
-  LocalTime poll_big(LocalTime now);
+  void poll(LocalTime now, bool full_batches = false);
 
   // How far the flow's latest packet says that the clock is confirmed.
   PlantTime vouched(FlowId flow) const { return senders_[index_of(flow)].vouched; }
@@ -88,6 +85,7 @@ class Capture {
     // Video only.
     BufferHold picture_hold;
     const std::uint8_t* picture = nullptr;  // null if the input had none
+    std::size_t picture_bytes = 0;
     std::int64_t picture_frame = -1;
     StreamTag picture_tag = kUntagged;  // its packets may still be leaving when the stream changes
   };
@@ -96,7 +94,7 @@ class Capture {
   struct Shot {
     Sender* sender;
     TrueTime captured;
-    MutableBytes room;
+    std::uint8_t* room;  // for all its packets
   };
 
   bool running() const;
@@ -124,7 +122,7 @@ class Capture {
   std::deque<Packing> packings_;
   SendBuffers buffers_;
   std::vector<Shot> big_shots_;  // their senders wait for them
-  bool any_big_ = false;
+  bool full_batches_ = false;    // in this poll, big flows keep back what would not fill one
   bool sound_withheld_ = false;
   PlantTime polled_;
   std::array<ClockStamp::Gate, 2> gates_;    // by plane, as of then

@@ -55,7 +55,9 @@ bool Congestion::review(PlantTime now) {
   const Nanos elapsed = std::clamp(now - std::exchange(reviewed_at_, now), 0ns, kOneArrival);
   bool changed = forgotten;
   const bool wary = std::exchange(any_lately_, false);
-  for (auto& [id, one] : flows_) {
+  for (auto next = flows_.begin(); next != flows_.end();) {
+    const auto at = next++;
+    Watched& one = at->second;
     one.usual.review(now, one.congested_at.has_value());
     const bool late = abs(now - one.late_at) < kOneArrival;
     one.debt = std::clamp(one.debt + (late ? elapsed : -elapsed / kForgiveness), 0ns, kFullDebt);
@@ -70,11 +72,9 @@ bool Congestion::review(PlantTime now) {
     if (congested) one.congested_at = now;
     if (one.congested_at && abs(now - *one.congested_at) > kWary) one.congested_at.reset();
     any_lately_ |= one.congested_at.has_value();
+    if (one.debt == 0ns && !one.congested_at && one.usual.worst + one.usual.worst_before == 0ns)
+      flows_.erase(at);
   }
-  std::erase_if(flows_, [&](const auto& each) {
-    const Watched& one = each.second;
-    return one.debt == 0ns && !one.congested_at && one.usual.worst + one.usual.worst_before == 0ns;
-  });
   return changed;
 }
 

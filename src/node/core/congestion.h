@@ -2,7 +2,7 @@
 // a machine's one interface, and every process on the way may be on time.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
 #include "base/io/ids.h"
@@ -46,7 +46,7 @@ class Congestion {
     std::optional<PlantTime> congested_at;  // last, if lately
   };
 
-  std::map<FlowId, Watched> flows_;  // that have been late lately
+  boost::unordered_flat_map<FlowId, Watched> flows_;  // that have been late lately
   PlantTime reviewed_at_;
   bool any_lately_ = false;  // congested
 };

@@ -24,7 +24,12 @@ void put(std::uint8_t* to, Bytes from, Copies* later) {
 }  // namespace
 
 Feed::Feed(const Packing& packing, Nanos retention, PacketNumber first)
-    : latest_{first, first}, whole_from_(first), packet_bytes_(packing.packet_bytes()), packing_(&packing) {
+    : latest_{first, first},
+      whole_from_(first),
+      packet_bytes_(packing.packet_bytes()),
+      compressed_(packing.format().compressed()),
+      packing_(&packing) {
+  if (compressed_) sizings_ = std::make_unique<std::vector<Sizing>>();
   lengthen(retention);
 }
 
@@ -35,8 +40,11 @@ void Feed::lengthen(Nanos retention) {
   if (reach <= reach_) return;
   const Free free{std::pmr::get_default_resource(), std::size_t{reach} * packet_bytes_};
   Ring ring(static_cast<std::uint8_t*>(free.resource->allocate(free.size)), free);
-  const PacketNumber from = next_present(oldest(), latest_.end);
-  for (PacketNumber packet = from; packet < latest_.end; ++packet) {
+  const PacketNumber from = next_present(first_of_use(), latest_.end);
+  // A compressed frame's packets lie close together from its start, and so not each in its own place.
+  const bool from_start = compressed_ && from < latest_.end;
+  for (PacketNumber packet = from_start ? start_of({packing_->unit_of(from)}) : from; packet < latest_.end;
+       ++packet) {
     std::memcpy(ring.get() + static_cast<std::uint64_t>(packet.value) % reach * packet_bytes_,
                 ring_.get() + offset_of(packet), packet_bytes_);
   }
@@ -46,6 +54,11 @@ void Feed::lengthen(Nanos retention) {
   whole_from_ = std::max(whole_from_, from);
   ring_ = std::move(ring);
   reach_ = reach;
+}
+
+// A compressed frame is of no use once the newest has begun to take its place in the ring.
+PacketNumber Feed::first_of_use() const {
+  return compressed_ ? start_of({packing_->unit_of(oldest() - 1) + 1}) : oldest();
 }
 
 const Feed::Stretch& Feed::stretch_from(PacketNumber packet) const {
@@ -89,11 +102,27 @@ void Feed::prefetch_copy(const FrameParts& parts) const {
 }
 
 bool Feed::is_sound(const wire::Run& run) const {
+  if (compressed_) return run.packet_bytes <= packet_bytes_;
   if (run.is_train() && packing_->format().essence != Essence::video) return false;
   if (packing_->format().essence != Essence::data) return run.packet_bytes == packet_bytes_;
   if (run.packet_bytes < wire::kAncHeaderBytes || run.packet_bytes > packet_bytes_) return false;
   for (std::size_t at = 0; at < run.size(); at += run.packet_bytes) {
     if (data_size(run.data + at) != run.packet_bytes) return false;
+  }
+  return true;
+}
+
+// A sender that starts again may send the rest of a frame from other content. The two must not be mixed.
+bool Feed::keeps_packet_size(PacketNumber first, const wire::Run& run) {
+  std::vector<Sizing>& sizings = *sizings_;
+  const std::int64_t last = packing_->unit_of(first + run.count - 1);
+  for (std::int64_t frame = packing_->unit_of(first); frame <= last; ++frame) {
+    if (const auto known = std::ranges::find(sizings, frame, &Sizing::frame); known != sizings.end()) {
+      if (known->packet_bytes != run.packet_bytes) return false;
+      continue;
+    }
+    std::erase_if(sizings, [&](const Sizing& each) { return start_of({each.frame + 1}) <= oldest(); });
+    sizings.push_back({frame, run.packet_bytes});
   }
   return true;
 }
@@ -105,6 +134,7 @@ Arrival Feed::store(const wire::Run& run, Copies* later) {
   PacketNumber from = next_missing(std::max(first, oldest()));
   if (from >= end) return Arrival::repeated;
   if (!is_sound(run) || first - latest_.end > kFurthestLead * reach_) return Arrival::malformed;
+  if (compressed_ && !keeps_packet_size(first, run)) return Arrival::malformed;
 
   const ClockStamp& stamp = stamp_of(run);
   if (first == latest_.end && run.count <= reach_ && latest_.is_like(stamp, run.tag) && latest_.first < first)
@@ -125,6 +155,7 @@ Arrival Feed::store(const wire::Run& run, Copies* later) {
 }
 
 void Feed::write(PacketNumber first, const wire::Run& run, Copies* later) {
+  if (compressed_) return write_coded(first, run, later);
   if (run.packet_bytes != packet_bytes_) {  // data, which seldom fills its place
     for (std::size_t i = 0; i < run.count; ++i)
       copy_short(ring_.get() + offset_of(first + i), run.part(i, 1).bytes());
@@ -136,6 +167,18 @@ void Feed::write(PacketNumber first, const wire::Run& run, Copies* later) {
   const std::size_t before_wrap = std::min(run.size(), ring_bytes() - at);
   put(ring_.get() + at, run.bytes().first(before_wrap), later);
   if (before_wrap < run.size()) put(ring_.get(), run.bytes().subspan(before_wrap), later);
+}
+
+// The rest of a frame that is of no use would lie over the newest.
+void Feed::write_coded(PacketNumber first, const wire::Run& run, Copies* later) {
+  for (std::size_t done = std::max(first, first_of_use()) - first; done < run.count;) {
+    const FrameNumber frame{packing_->unit_of(first + done)};
+    const std::size_t end = std::min<std::size_t>(start_of(frame + 1) - first, run.count);
+    std::uint8_t* to = place_of(frame) + (first + done - start_of(frame)) * run.packet_bytes;
+    const std::size_t together = run.is_train() ? 1 : end - done;
+    for (; done < end; done += together, to += together * run.packet_bytes)
+      put(to, {run.data + done * run.stride(), together * run.packet_bytes}, later);
+  }
 }
 
 // A room has no space for the padding of a picture's last packet.
@@ -206,6 +249,7 @@ void Feed::fill(const Stretch& stretch) {
 void Feed::keep_near(PacketNumber expected) {
   if (std::abs(expected - newest()) <= 2 * std::int64_t{reach_}) return;
   earlier_.clear();
+  if (compressed_) sizings_->clear();
   lodgings_.clear();  // a room that has been published must never be written again
   whole_from_ = latest_.first = latest_.end = expected - reach_ / 2;
 }
@@ -232,10 +276,20 @@ bool Feed::has_other_stream(const FrameParts& parts, StreamTag named) const {
   return false;
 }
 
+std::size_t Feed::coded_size(const FrameParts& parts) const {
+  return std::min<std::size_t>(wire::get32(ring_.get() + offset_of(parts.first)), packing_->unit_bytes());
+}
+
+Bytes Feed::picture(FrameNumber frame) const {
+  return {place_of(frame) + packing_->length_bytes(),
+          compressed_ ? coded_size({start_of(frame)}) : packing_->unit_bytes()};
+}
+
 std::size_t Feed::copy(const FrameParts& parts, MutableBytes out) const {
-  const std::size_t at = offset_of(parts.first) + parts.skip;
+  const std::size_t at = offset_of(parts.first) + parts.skip + packing_->length_bytes();
   const Essence essence = packing_->format().essence;
   const std::size_t size = essence == Essence::audio   ? parts.bytes
+                           : compressed_               ? coded_size(parts)
                            : essence == Essence::video ? packing_->unit_bytes()
                                                        : data_size(ring_.get() + at);
   const std::size_t before_wrap = std::min(size, ring_bytes() - at);

@@ -59,7 +59,10 @@ class Feed {
   // Of a frame that check() has just found complete, and that is not lodged. Returns the size.
   std::size_t copy(const FrameParts& parts, MutableBytes out) const;
 
-  const std::uint8_t* picture(FrameNumber frame) const { return place_of(frame); }  // likewise, where it lies
+  // Likewise, the size of a compressed one.
+  std::size_t coded_size(const FrameParts& parts) const;
+
+  Bytes picture(FrameNumber frame) const;  // likewise, where it lies
 
   // A picture of which nothing has come may be lodged in other memory, which then takes its packets in place
   // of the ring. That memory must last until it is left, or until the feed has gone.
@@ -92,6 +95,12 @@ class Feed {
     std::uint8_t* room;
   };
 
+  // The size of a compressed frame's packets.
+  struct Sizing {
+    std::int64_t frame;
+    std::uint16_t packet_bytes;
+  };
+
   struct Free {
     std::pmr::memory_resource* resource;
     std::size_t size;
@@ -105,6 +114,9 @@ class Feed {
   }
   const Stretch& stretch_from(PacketNumber packet) const;  // the first that ends after it, or the latest
   bool is_sound(const wire::Run& run) const;
+  bool keeps_packet_size(PacketNumber first, const wire::Run& run);
+  void write_coded(PacketNumber first, const wire::Run& run, Copies* later);
+  PacketNumber first_of_use() const;
   void write(PacketNumber first, const wire::Run& run, Copies* later);
   void write_pictures(PacketNumber first, const wire::Run& run, Copies* later);
   PacketNumber start_of(FrameNumber frame) const { return {frame.value * packing_->packets_per_unit()}; }
@@ -117,10 +129,12 @@ class Feed {
   std::uint32_t reach_ = 0;  // the ring's size, in packets
   std::uint32_t packet_bytes_;
   bool tagged_ = false;
+  bool compressed_;
   const Packing* packing_;
   Ring ring_{nullptr, {}};
   std::vector<Stretch> earlier_;  // in order
   std::vector<Lodging> lodgings_;
+  std::unique_ptr<std::vector<Sizing>> sizings_;  // if compressed
 };
 
 }  // namespace fabric

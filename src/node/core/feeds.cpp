@@ -65,6 +65,12 @@ void Feeds::receive_big(std::span<const Run> runs, bool live) {
   if (!copies.empty()) io_.hand_off([copies = std::move(copies)] { copies.make(); });
 }
 
+void Feeds::confirm(const Run& newest) {
+  const std::uint32_t index = index_[streams_.flow(newest.stream)];
+  if (index != kNotHeld && lines_[index].feed.number_of(newest.first) > lines_[index].feed.oldest())
+    ledger_.note(lines_[index].node, stamp_of(newest), streams_.plane(newest.stream));
+}
+
 inline void Feeds::note_delivery(std::size_t index, const Run& run, bool live) {
   const Plane plane = streams_.plane(run.stream);
   Line& line = lines_[index];
@@ -99,8 +105,9 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
   const PlantTime time = clock_.plant_time(now);
   const Packing& packing = packing_for(plant_->flows[flow]);
   const Cadence cadence(packing, *plant_, flow);
-  const Nanos useful_for = destination.link_offset + frame_period(destination.rate);
-  const Nanos retention = useful_for + kKeptPastUse;
+  const Nanos link_offset = destination.times().longest_from(time);
+  const Nanos useful_for = link_offset + frame_period(destination.rate);
+  const Nanos retention = useful_for + kept_past_use(packing.format());
   const PacketNumber first = std::clamp(packing.parts(from, destination.rate).first,
                                         cadence.next_after(time - retention), cadence.next_after(time));
   const bool fresh = index_[flow] == kNotHeld;
@@ -109,15 +116,21 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
   Held& held = held_[index];
   if (useful_for > held.useful_for) {
     held.useful_for = useful_for;
-    held.link_offset = destination.link_offset;
+    held.link_offset = link_offset;
     held.wanted_from = std::max(held.wanted_from, lines_[index].feed.oldest());
     lines_[index].feed.lengthen(retention);
   }
+  held.shortest_offset = std::min(held.shortest_offset, link_offset);
   const PacketNumber had_from = held.wanted_from;
 
   held.on_one_plane += destination.planes.red != destination.planes.blue ? 1 : 0;
   if (fresh || held.shed) review_shedding(index, time, fresh);
 
+  // A destination with a shorter link offset cannot wait for another's backfill to reach its frame.
+  const bool overtakes =
+      !fresh && !lines_[index].feed.has(first) && first < still_paced(held, time).end &&
+      !backfill::comes_in_time(packing.packet_start(first) - packing.packet_start(held.backfill_from),
+                               time - held.joined_at);
   bool asked = false;
   for (const Plane plane : kPlanes) {
     const StreamId stream = streams_.of(flow, plane);
@@ -129,6 +142,8 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
       held.watches[static_cast<int>(plane)].joined_at = time;
     } else if (first < had_from) {
       joins_.request(stream, range_of(first, had_from));
+    } else if (overtakes) {
+      joins_.request(stream, {static_cast<std::uint32_t>(first.value)});
     }
   }
   if (!asked) return;
@@ -140,6 +155,8 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
     for (const Run& run : forwarder_.recall(streams_.of(flow, Plane::red), range)) loop_back(flow, run);
   }
   held.joined_at = time;
+  held.backfill_from = first;
+  held.backfill_to = fresh ? std::nullopt : std::optional(had_from);
   held.quiet_until = {};  // the next check works it out, once the join has left
   check_at_[index] = time + kShortestRetry;
 }
@@ -154,6 +171,31 @@ void Feeds::release(const Destination& destination, FlowId flow) {
     }
   }
   if (held.holds[0] + held.holds[1] == 0) close(index_[flow]);
+}
+
+// A frame that has yet to be captured is as secure as running programme, once the flow is coming.
+bool Feeds::is_secure(LocalTime now, const Destination& destination, FlowId flow, FrameNumber frame) const {
+  const Feed* feed = find(flow);
+  if (feed == nullptr || feed->last_stored() == PacketNumber{}) return false;
+  const PlantTime mended = clock_.plant_time(now) + held_[index_[flow]].round_trip;
+  const FrameNumber last =
+      is_local(flow) ? frame : std::max(frame, destination.times().first_due(mended) - 1);
+  return feed->next_missing(feed->packing().parts(frame, destination.rate).first) >=
+         std::min(feed->packing().parts(last, destination.rate).end,
+                  std::max(feed->newest() + 1, expected_to(index_[flow], clock_.plant_time(now))));
+}
+
+// The end of the packets that the slots should have brought by now.
+PacketNumber Feeds::expected_to(std::size_t index, PlantTime now) const {
+  return held_[index].cadence.next_after(sends_.latest_by(now - held_[index].transit - grace_));
+}
+
+Nanos Feeds::longest_round_trip() const {
+  Nanos longest{0};
+  for (const Held& held : held_) {
+    if (!is_local(held.flow)) longest = std::max(longest, held.round_trip);
+  }
+  return longest;
 }
 
 const Packing& Feeds::packing_for(const Flow& flow) {

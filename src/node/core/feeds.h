@@ -9,7 +9,6 @@
 #include "node/core/feed.h"
 #include "node/core/lasting_lag.h"
 #include "node/core/plane_trust.h"
-#include "node/core/recurring_loss.h"
 #include "node/core/repair_budget.h"
 #include "plant/timetable.h"
 
@@ -20,9 +19,25 @@ inline PacketRange range_of(PacketNumber first, PacketNumber end) {
           static_cast<std::uint32_t>(std::min<std::int64_t>(end - first, PacketRange::kLongest))};
 }
 
+// How long past its due time a node keeps media, for when it wakes late. Beyond 200 Mbit/s it is less, for
+// the memory's sake.
+inline Nanos kept_past_use(const Format& format) {
+  constexpr std::int64_t kMostBytes = 2'500'000;
+  const auto frame_bytes = static_cast<std::int64_t>(format.max_frame_bytes());
+  return format.big()
+             ? std::clamp<Nanos>(frame_period(format.rate) * kMostBytes / frame_bytes, 40ms, kLatestFrame)
+             : kLatestFrame;
+}
+
 // What is known of whether one plane would carry a flow by itself.
 enum class Carriage : std::uint8_t { fails, unproven, proven };
 using Carriages = std::array<Carriage, std::size(kPlanes)>;
+
+// What playout has found of one level of an output.
+struct Timeliness {
+  Carriages planes{Carriage::unproven, Carriage::unproven};
+  bool two_clocks = false;  // another level is from another node
+};
 
 class Feeds {
  public:
@@ -40,9 +55,13 @@ class Feeds {
   }
   Feed* find(FlowId flow) { return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed; }
   Protection protection(LocalTime now, const Destination& destination, FlowId flow,
-                        Carriages punctuality) const;
+                        const Timeliness& timeliness) const;
   Carriages carriages(LocalTime now, const Destination& destination, FlowId flow,
-                      Carriages punctuality) const;
+                      const Timeliness& timeliness) const;
+  std::size_t loss_spells(LocalTime now, FlowId flow, Plane plane) const;
+
+  bool is_secure(LocalTime now, const Destination& destination, FlowId flow, FrameNumber frame) const;
+  Nanos longest_round_trip() const;  // to the source of any flow that is held
 
   // Of one that is held.
   ProcessId node_of(FlowId flow) const { return lines_[index_[flow]].node; }
@@ -73,6 +92,7 @@ class Feeds {
     if (index_[flow] != kNotHeld) prefetch(&lines_[index_[flow]], sizeof(Line));
   }
   void receive(std::span<const Run> runs, bool live);
+  void confirm(const Run& newest);  // see mesh/confirmations.h
 
   // A run captured on this node.
   void receive_local(FlowId flow, const Run& run) {
@@ -85,14 +105,12 @@ class Feeds {
   // A frame that is due `link_offset` after `end` lacks some of its packets, which end at `needed_to`.
   void miss(LocalTime now, FlowId flow, PacketNumber needed_to, PlantTime end, Nanos link_offset);
   bool mending(LocalTime now) const { return abs(clock_.plant_time(now) - asked_at_) < kMendingTime; }
-  bool keeps_losing(LocalTime now) const { return losses_.is_expected(clock_.plant_time(now)); }
   void count(const CounterSink& sink) const;
   void write_hand_over(pb::HandOverState& out) const { trust_.write_hand_over(out); }
   void inherit(const pb::HandOverState& old) { trust_.inherit(old); }
 
  private:
   static constexpr Nanos kShortestRetry = 4ms;  // under a receiver's tick, or it would wait for two
-  static constexpr Nanos kKeptPastUse = 40ms;   // so that a node which wakes this late still has its frames
   static constexpr Nanos kMendingTime = 2s;
   static constexpr std::uint32_t kNotHeld = ~std::uint32_t{0};
 
@@ -120,8 +138,11 @@ class Feeds {
     PlantTime lost_since;                   // it has been coming too late to play, on its one plane
     PlantTime lost_at;
     Nanos link_offset{0};  // its holders' longest
+    Nanos shortest_offset = Nanos::max();
     PlantTime joined_at;
-    PlantTime quiet_until;  // a join's answer may be on its way
+    PacketNumber backfill_from;               // what was asked for then
+    std::optional<PacketNumber> backfill_to;  // none for all until the live media
+    PlantTime quiet_until;                    // a join's answer may be on its way
     PlantTime ask_again_at;
     PacketNumber asked_to;     // in repairs
     Nanos useful_for{0};       // a packet older than this is past every holder's due time
@@ -129,6 +150,7 @@ class Feeds {
     Nanos hurried_transit{0};  // from capture, likewise, if it waits for no slot
     PacketNumber needed_to;    // by a frame that cannot wait for the slots to show a loss
     Nanos round_trip{0};       // to the source, on the faster plane
+    double loss = 0;           // that its better path is measured to have, other than for want of room
     LastingLag lag;            // behind `transit`
     mutable std::array<PlaneTrust::Watch, 2> watches{};
   };
@@ -157,8 +179,14 @@ class Feeds {
   bool is_overloaded() const { return paths_.strain(self_) >= Strain::overloaded; }
   Nanos overdue_by(std::size_t index, Plane plane, PlantTime now) const;
   bool delivers(std::size_t index, Plane plane, PlantTime now) const;
-  Carriage carriage(std::size_t index, Plane plane, PlantTime now) const;
+  Carriage carriage(std::size_t index, Plane plane, PlantTime now, const Destination& destination,
+                    bool two_clocks) const;
+  Carriage carriage_with_repair(std::size_t index, Plane plane, PlantTime now,
+                                const Destination& destination) const;
   void start_on_clock(PlantTime now);
+  static Leg::Range still_paced(const Held& held, PlantTime now);
+  PacketNumber expected_to(std::size_t index, PlantTime now) const;
+  bool can_wait_for_a_gap(std::size_t index, Nanos link_offset) const;
   PlantTime check(std::size_t index, PlantTime now);
   PlantTime check_gaps(std::size_t index, PlantTime now);
   PacketNumber request_missing(std::size_t index, PlantTime now, PacketNumber next, PacketNumber end);
@@ -190,7 +218,6 @@ class Feeds {
   bool sheds_ = false;           // some flow was on one plane then
   std::uint64_t planes_shed_ = 0;
   RepairBudget repair_budget_;
-  RecurringLoss losses_;
   std::uint64_t stored_when_paid_ = 0;
   Nanos grace_{0};  // with what this clock may be out by
   PlantTime paid_at_;

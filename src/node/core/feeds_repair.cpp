@@ -11,9 +11,11 @@ constexpr Nanos kHopAllowance = 250us;  // for a join or its answer to pass one 
 constexpr Nanos kJoinRetryTime = 1s;    // past a round trip; then hellos keep a silent flow's join alive
 constexpr Nanos kGrace = 1500us;        // for late wake-ups, before a slot counts as lost
 constexpr int kMostAsks = 10;           // in a link offset: a request or its answer may be lost on any link
+constexpr int kTriesOnOnePath = 4;      // since it may have begun to lose, which takes a second to measure
 constexpr std::size_t kLinesAhead = 12;
-constexpr int kMaxGapsAsked = 64;     // at a time
-constexpr Nanos kLongestLoss = 50ms;  // a longer gap is an outage, perhaps of the source
+constexpr int kMaxGapsAsked = 64;            // at a time
+constexpr Nanos kLongestLoss = 50ms;         // a longer gap is an outage, perhaps of the source
+constexpr std::int64_t kLargestDrop = 6000;  // bytes, or a few datagrams; a larger gap is a burst of loss
 constexpr double kRepeatShare = 0.4;  // a loss is asked for about three times before its answer can come
 
 }  // namespace
@@ -47,7 +49,7 @@ void Feeds::start_on_clock(PlantTime now) {
     lines_[index].feed.keep_near(held.whole_to);
     held.joined_at = check_at_[index] = now;
     held.quiet_until = held.ask_again_at = {};
-    held.asked_to = held.needed_to = {};
+    held.backfill_to = held.backfill_from = held.asked_to = held.needed_to = {};
     for (PlaneTrust::Watch& watch : held.watches) {
       watch.joined_at = std::min(watch.joined_at, now);
       watch.moved_by = std::min(watch.moved_by, held.whole_to);
@@ -59,6 +61,7 @@ void Feeds::measure_paths(std::size_t index) {
   Held& held = held_[index];
   held.transit = held.hurried_transit = 0ns;
   std::optional<Nanos> fastest;
+  std::optional<double> least_loss;
   const std::array paths{paths_.path(self_, held.flow, Plane::red),
                          paths_.path(self_, held.flow, Plane::blue)};
   const auto meet = [&](const Port& red, const Port& blue) {
@@ -71,11 +74,31 @@ void Feeds::measure_paths(std::size_t index) {
     if (path.empty() || held.holds[static_cast<int>(plane)] == 0 || held.shed == plane) continue;
     const Nanos trip = round_trip(*plant_, path) + kHopAllowance * std::ssize(path);
     fastest = std::min(fastest.value_or(trip), trip);
+    double loss = 0;
+    for (const Port& port : path)
+      loss += paths_.figures_in(port).rate == 0 ? paths_.figures_in(port).loss() : 0;
+    least_loss = std::min(least_loss.value_or(loss), loss);
     held.transit = std::max(held.transit, slot_journey(*plant_, path));
     held.hurried_transit = std::max(held.hurried_transit, live_transit(*plant_, held.flow, path));
   }
+  held.loss = least_loss.value_or(0);
   held.round_trip = fastest.value_or(retention_);
   lines_[index].overdue_after = held.cadence.delay() + plant_->tick + held.transit;
+}
+
+// Silence on a path that loses nothing is a stall, and asking for all that is overdue would load a host that
+// is already behind (journal/late-is-not-lost.md). A loss shows as a gap when the next packet comes, so it
+// can wait for that if the source could still mend it.
+bool Feeds::can_wait_for_a_gap(std::size_t index, Nanos link_offset) const {
+  const Held& held = held_[index];
+  const Line& line = lines_[index];
+  const bool is_live = std::ranges::max(line.delivered) != PacketNumber{};
+  const Nanos shown_after = held.cadence.delay() + held.transit + grace_ +
+                            std::max(frame_period(line.feed.packing().packet_rate()), beat_period(*plant_));
+  const bool has_two_paths = held.on_one_plane == 0 && !line.planes_meet && !held.watches[0].links.empty() &&
+                             !held.watches[1].links.empty();
+  const Nanos to_mend = held.round_trip * (has_two_paths ? 1 : kTriesOnOnePath);
+  return is_live && held.loss == 0 && !held.shed && shown_after + to_mend < link_offset;
 }
 
 // Whether hurried or not, a route is planned to leave half of its slack unspent.
@@ -85,6 +108,8 @@ void Feeds::miss(LocalTime now, FlowId flow, PacketNumber needed_to, PlantTime e
   const PlantTime time = clock_.plant_time(now);
   if (is_overloaded() || needed_to <= held.needed_to || time < end + (link_offset + held.hurried_transit) / 2)
     return;
+  const bool is_silent = lines_[index].feed.newest() + 1 < expected_to(index, time);
+  if (is_silent && can_wait_for_a_gap(index, link_offset)) return;
   held.needed_to = needed_to;
   check_at_[index] = check(index, time);
 }
@@ -142,8 +167,9 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   // On a path that has grown longer, the slots no longer say when it comes.
   const Nanos lag = std::min(held.lag.at(now), held.link_offset);
   const Nanos transit = held.transit + (lag > grace_ ? lag + beat_period(*plant_) : 0ns);
-  const PacketNumber overdue_to =
-      std::max(held.needed_to, cadence.next_after(sends_.latest_by(now - transit - grace_)));
+  PacketNumber overdue_to = cadence.next_after(sends_.latest_by(now - transit - grace_));
+  if (can_wait_for_a_gap(index, held.shortest_offset)) overdue_to = std::min(overdue_to, line.feed.newest());
+  overdue_to = std::max(overdue_to, held.needed_to);
   // What waits in a queue is not lost, and a second copy would wait behind it.
   const bool queued = is_overloaded() || (congestion_.has(held.flow) && congestion_.is_late(now, held.flow));
   const PacketNumber lost_to = queued ? passed : std::max(passed, overdue_to);
@@ -157,9 +183,10 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
     restore(held);
     measure_paths(index);
   }
-  const bool may_ask =
-      repair_budget_.allows({held.flow, RepairBudget::Kind::outage}) ||
-      (held.whole_to < line.feed.newest() && repair_budget_.allows({held.flow, RepairBudget::Kind::loss}));
+  using enum RepairBudget::Kind;
+  const bool may_ask = repair_budget_.allows({held.flow, outage}) ||
+                       (held.whole_to < line.feed.newest() && (repair_budget_.allows({held.flow, drop}) ||
+                                                               repair_budget_.allows({held.flow, loss})));
   if (!may_ask) return now + kShortestRetry;
 
   // Only what has been asked for waits for its answer: a later loss may be mended by the nearest router.
@@ -173,28 +200,43 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   return held.quiet_until = now + kShortestRetry;
 }
 
+// The part of its backfill that the sender may be keeping for later.
+Leg::Range Feeds::still_paced(const Held& held, PlantTime now) {
+  const Nanos sent = backfill::sent_after(now - held.joined_at - held.round_trip - backfill::kLongestStep);
+  return {held.cadence.next_after(held.cadence.send_time(held.backfill_from) + sent - 1ns),
+          held.backfill_to.value_or(held.cadence.next_after(held.joined_at + held.round_trip / 2))};
+}
+
 // Returns how far it has asked.
 PacketNumber Feeds::request_missing(std::size_t index, PlantTime now, PacketNumber next, PacketNumber end) {
   const Feed& feed = lines_[index].feed;
   const Held& held = held_[index];
   using enum RepairBudget::Kind;
-  const bool asks_losses = repair_budget_.allows({held.flow, loss});
-  const bool asks_outages = repair_budget_.allows({held.flow, outage});
+  const std::array asks{repair_budget_.allows({held.flow, drop}), repair_budget_.allows({held.flow, loss}),
+                        repair_budget_.allows({held.flow, outage})};
+  const Leg::Range paced = still_paced(held, now);
+  // What its path is known to lose is no sign of overload, so that costs less.
+  const double price = RepairBudget::price_at(held.loss);
   PacketNumber asked_to = std::min({next, end, held.asked_to});
   for (int gap = 0; gap < kMaxGapsAsked && next < end; ++gap, next = feed.next_missing(next)) {
+    if (paced.first <= next && next < paced.end) {
+      next = paced.end;
+      continue;
+    }
     const PacketNumber first = next;
-    next = feed.next_present(next, end);
+    next = feed.next_present(
+        next, first < paced.first && paced.first < paced.end ? std::min(paced.first, end) : end);
     const bool lost_not_late = next <= feed.newest();
     const bool is_loss =
         lost_not_late && held.cadence.send_time(next) - held.cadence.send_time(first + 1) < kLongestLoss;
-    // Backfill that is still on its way leaves a gap too.
-    if (is_loss && held.cadence.send_time(first) > held.joined_at + held.round_trip) losses_.note(now);
-    if (!(is_loss ? asks_losses : asks_outages)) continue;
+    const bool is_small = (next - first) * feed.packing().packet_bytes() <= kLargestDrop;
+    const RepairBudget::Kind kind = !is_loss ? outage : is_small ? drop : loss;
+    if (!asks[static_cast<std::size_t>(kind)]) continue;
     PacketRange range = range_of(first, next);
     range.repair = true;
     for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range);
-    repair_budget_.spend({held.flow, is_loss ? loss : outage},
-                         (next - first) * (lost_not_late && first < held.asked_to ? kRepeatShare : 1));
+    repair_budget_.spend({held.flow, kind}, price * (next - first) *
+                                                (lost_not_late && first < held.asked_to ? kRepeatShare : 1));
     repairs_asked_ += next - first;
     asked_to = std::min(feed.next_missing(next), end);
   }

@@ -24,6 +24,13 @@ constexpr Nanos kStopped = 10ms;
 
 Plane other_than(Plane plane) { return plane == Plane::red ? Plane::blue : Plane::red; }
 
+Strain worst_strain(const Plant& plant, const Paths& paths, std::span<const LinkId> links) {
+  Strain worst = Strain::none;
+  for (const LinkId link : links)
+    worst = std::max({worst, paths.strain(plant.links[link].a), paths.strain(plant.links[link].b)});
+  return worst;
+}
+
 }  // namespace
 
 // Only media that comes says how late it is. A silence may be anything.
@@ -60,10 +67,20 @@ void Feeds::follow_paths(PlantTime now) {
   const bool was_overloaded = self_ < strains_.size() && strains_[self_] >= Strain::overloaded;
   strains_ = paths_.strains();
   if (!moved && was_overloaded && is_overloaded()) return;
+  // By the links that it is known to take, since finding its paths again costs ten times as much.
+  const auto stays_as_it_is = [&](const Held& held) {
+    const auto& [red, blue] = held.watches;
+    if (paths_.crowded().empty() || red.links.empty() || blue.links.empty() || held.queued_at) return false;
+    const Strain strain =
+        std::min(worst_strain(*plant_, paths_, red.links), worst_strain(*plant_, paths_, blue.links));
+    const bool lasting =
+        congestion_.has(held.flow) || strain >= (held.shed ? Strain::full : Strain::overloaded);
+    return held.shed ? lasting == (held.restore_at == PlantTime::max()) && held.on_one_plane == 0 : !lasting;
+  };
   sheds_ = false;
   for (std::size_t index = 0; index < held_.size(); ++index) {
     const std::optional<Plane> shed = held_[index].shed;
-    review_shedding(index, now);
+    if (moved || !stays_as_it_is(held_[index])) review_shedding(index, now);
     if (moved || held_[index].shed != shed) measure_paths(index);
     sheds_ |= held_[index].shed.has_value();
   }

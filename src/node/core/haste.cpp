@@ -141,8 +141,8 @@ void TightRoutes::release(DestinationId destination, FlowId flow) {
   changed_.push_back(destination);
 }
 
-std::vector<wire::Hurry> TightRoutes::judge(DestinationId id, const std::vector<FlowId>& flows) const {
-  const Destination& destination = plant_->destinations[id];
+std::vector<wire::Hurry> TightRoutes::judge(DestinationId id, const Destination& destination,
+                                            const std::vector<FlowId>& flows) const {
   const Streams streams(*plant_);
   const bool two_clocks = std::ranges::any_of(
       flows, [&](FlowId flow) { return plant_->flows[flow].node != plant_->flows[flows.front()].node; });
@@ -189,7 +189,21 @@ void TightRoutes::ask(LocalTime now, const wire::Hurry& hurry) {
   plant_->flows[flow].node == self_ ? own_.on_hurry(now, 0, flow, hurry) : hurries_.ask(hurry);
 }
 
-LocalTime TightRoutes::poll(LocalTime now) {
+// Until a link offset has finished growing, its route is hurried as the shorter one needs.
+std::vector<wire::Hurry> TightRoutes::judge_at(PlantTime time, DestinationId id,
+                                               const std::vector<FlowId>& flows) {
+  const Destination& destination = plant_->destinations[id];
+  const Nanos shortest = destination.times().shortest_from(time);
+  if (shortest == destination.link_offset) return judge(id, destination, flows);
+  growing_.emplace(destination.times().settled_at(), id);
+  Destination meanwhile = destination;
+  meanwhile.link_offset = shortest;
+  return judge(id, meanwhile, flows);
+}
+
+LocalTime TightRoutes::poll(LocalTime now, PlantTime time) {
+  while (!growing_.empty() && growing_.begin()->first <= time)
+    changed_.push_back(growing_.extract(growing_.begin()).value().second);
   const bool moved = std::exchange(paths_version_, paths_.version()) != paths_.version();
   if (moved) {
     for (const auto& [id, held] : held_) changed_.push_back(id);
@@ -201,7 +215,7 @@ LocalTime TightRoutes::poll(LocalTime now) {
   changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
   for (const DestinationId id : std::exchange(changed_, {})) {
     Held& held = held_[id];
-    const std::vector<wire::Hurry> before = std::exchange(held.hurries, judge(id, held.flows));
+    const std::vector<wire::Hurry> before = std::exchange(held.hurries, judge_at(time, id, held.flows));
     for (wire::Hurry hurry : held.hurries) {
       if (!moved && std::ranges::any_of(before, std::bind_front(asks_the_same, std::cref(hurry)))) continue;
       if (to_repeat_.empty()) asked_at_ = now;

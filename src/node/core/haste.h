@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "mesh/hurries.h"
 #include "node/core/capture.h"
@@ -80,7 +81,7 @@ class TightRoutes {
   void release(DestinationId destination, FlowId flow);
 
   // Hurries what needs it. Returns when to restate that.
-  LocalTime poll(LocalTime now);
+  LocalTime poll(LocalTime now, PlantTime time);
 
   // Is told how long after a frame's end a destination's flows should all have come, each by its sooner
   // plane.
@@ -92,7 +93,9 @@ class TightRoutes {
     std::vector<wire::Hurry> hurries;
   };
 
-  std::vector<wire::Hurry> judge(DestinationId id, const std::vector<FlowId>& flows) const;
+  std::vector<wire::Hurry> judge(DestinationId id, const Destination& destination,
+                                 const std::vector<FlowId>& flows) const;
+  std::vector<wire::Hurry> judge_at(PlantTime time, DestinationId id, const std::vector<FlowId>& flows);
   void ask(LocalTime now, const wire::Hurry& hurry);
 
   const Plant* plant_;
@@ -101,6 +104,7 @@ class TightRoutes {
   Hurries& hurries_;
   FrameEnds& own_;
   std::map<DestinationId, Held> held_;
+  std::set<std::pair<PlantTime, DestinationId>> growing_;  // link offsets, by when each will have settled
   std::vector<DestinationId> changed_;
   std::uint64_t paths_version_ = 0;
   std::vector<wire::Hurry> to_repeat_;

@@ -59,7 +59,8 @@ void Leg::close(Range range) {
   if (before.first < before.end) gaps_.insert(at, before);
 }
 
-std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by) {
+std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by,
+                          DropRecord* drops) {
   std::uint64_t lost = 0;
   auto gap = gaps_.begin();
   for (; gap != gaps_.end() && gap->end <= useful_from; ++gap) {
@@ -67,6 +68,9 @@ std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumb
     if (!unasked && feed.next_present(gap->first, gap->end) != gap->end) {
       lost += gap->end - gap->first;
       latest_loss_ = {gap->first, length_of(feed.packing(), gap->first, gap->end)};
+      if (drops != nullptr)
+        drops->note({gap->first.value, gap->end.value, feed.packing().packet_start(gap->end - 1),
+                     length_of(feed.packing(), gap->first, gap->end - 1)});
       interrupted_ = true;
       start_again(gap->end);
     } else if (unasked || length_of(feed.packing(), gap->first, gap->end) > kSilence) {
@@ -76,6 +80,18 @@ std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from, PacketNumb
   gaps_.erase(gaps_.begin(), gap);
   std::erase_if(backfilled_, [&](const Range& range) { return range.end <= useful_from; });
   return lost;
+}
+
+bool Leg::lacks(const Feed& feed, PacketNumber end) const {
+  return std::ranges::any_of(gaps_, [&](const Range& gap) {
+    return gap.first < end && feed.next_present(gap.first, gap.end) < std::min(gap.end, end);
+  });
+}
+
+Nanos Leg::longest_open_gap(const Packing& packing) const {
+  Nanos longest{0};
+  for (const Range& gap : gaps_) longest = std::max(longest, length_of(packing, gap.first, gap.end - 1));
+  return longest;
 }
 
 Nanos Leg::whole_for(const Packing& packing, PacketNumber latest) const {

@@ -1,6 +1,7 @@
 // One plane's copy of one flow: what it has failed to bring. Merging hides that until the other plane fails.
 #pragma once
 
+#include "node/core/drop_record.h"
 #include "node/core/feed.h"
 
 namespace fabric {
@@ -31,9 +32,15 @@ class Leg {
 
   // Judges the gaps that are past use. Returns how many packets were lost. The tail of a flow that was
   // left may still come after it is joined again, so a gap that ends by `joined_by` is of this node's making.
-  std::uint64_t settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by = {});
+  std::uint64_t settle(const Feed& feed, PacketNumber useful_from, PacketNumber joined_by = {},
+                       DropRecord* drops = nullptr);
   const Loss& latest_loss() const { return latest_loss_; }
   bool unsettled() const { return !gaps_.empty() || !backfilled_.empty(); }
+
+  // Whether it has yet to bring a packet before `end` that the feed has had some other way.
+  bool lacks(const Feed& feed, PacketNumber end) const;
+
+  Nanos longest_open_gap(const Packing& packing) const;  // from its first packet to its last
 
   // How much media it has brought with nothing missing. Time in which it brought nothing proves nothing.
   Nanos whole_for(const Packing& packing, PacketNumber latest) const;

@@ -1,6 +1,7 @@
 #include "node/core/lone_planes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "clock/assumptions.h"
 #include "clock/expected_leans.h"
@@ -17,7 +18,7 @@ PlaneSet planes_too_late(const Plant& plant, const Paths& paths, const Destinati
                          std::span<const FlowId> route) {
   std::vector<Transits> flows;
   for (const FlowId flow : route) {
-    if (flow < plant.flows.size())
+    if (plant.has_flow(flow))
       flows.push_back(eased(paths, destination, transits(plant, paths, destination, flow), kFigureStep));
   }
   return readiness(plant, destination, flows).late;
@@ -43,7 +44,7 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
   if (!std::ranges::equal(known.route, route)) {
     const PlaneSet late = planes_too_late(plant, paths, plant.destinations[destination], route);
     const auto fails = [&](Plane plane) {
-      return would_mute(plant, paths, route, plane) ||
+      return would_mute(plant, paths, route, plant.destinations[destination].tolerance, plane) ||
              would_lean_too_far(plant, paths, plant.destinations[destination], route, plane);
     };
     known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, fails)};
@@ -52,8 +53,8 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
 }
 
 bool LonePlanes::would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route,
-                            Plane plane) {
-  return has_clocks_too_wide(plant, route, [&](ProcessId node) {
+                            Nanos tolerance, Plane plane) {
+  return has_clocks_too_wide(plant, route, tolerance, [&](ProcessId node) {
     return least_bound(plant, paths, node, plane, Asymmetry::declared);
   });
 }
@@ -65,7 +66,7 @@ bool LonePlanes::would_lean_too_far(const Plant& plant, const Paths& paths, cons
     return clock::lean_for(least_bound(plant, paths, node, plane, Asymmetry::possible) - loosest_host_);
   };
   const auto more_lean = [&](FlowId flow) {
-    if (flow >= plant.flows.size()) return 0ns;
+    if (!plant.has_flow(flow)) return 0ns;
     return std::max(
         lean(plant.flows[flow].node) + lean(destination.node) - lean_between(paths, flow, destination.node),
         0ns);
@@ -73,7 +74,7 @@ bool LonePlanes::would_lean_too_far(const Plant& plant, const Paths& paths, cons
   if (std::ranges::all_of(route, [&](FlowId flow) { return more_lean(flow) == 0ns; })) return false;
   std::vector<Transits> alone;
   for (const FlowId flow : route) {
-    if (flow >= plant.flows.size()) continue;
+    if (!plant.has_flow(flow)) continue;
     auto& in_plane = alone.emplace_back(transits(plant, paths, destination, flow)).in_plane;
     in_plane[1 - static_cast<int>(plane)].reset();
     if (auto& transit = in_plane[static_cast<int>(plane)]) *transit += more_lean(flow);

@@ -24,7 +24,8 @@ class LonePlanes {
     bool one_left = false;
   };
 
-  bool would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route, Plane plane);
+  bool would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route, Nanos tolerance,
+                  Plane plane);
   bool would_lean_too_far(const Plant& plant, const Paths& paths, const Destination& destination,
                           std::span<const FlowId> route, Plane plane);
   Nanos least_bound(const Plant& plant, const Paths& paths, ProcessId node, Plane plane, Asymmetry counted);

@@ -28,6 +28,8 @@ void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& wat
   const Nanos length = packets == 1 ? 0ns : loss.length;  // one packet of data spans a frame
   if (moved && length <= kSeam) return watch.leg.forgive();
   for (const LinkId link : watch.links) links_[link] = {.suspect = true};
+  // What is lost as a flow moves was not lost by its new path.
+  if (!watch.links.empty() && !moved) spells_[{plane, watch.links}].note(now);
   losses_[{origin, plane}].note(now, !moved && length <= Leg::kSilence);
 }
 
@@ -49,7 +51,9 @@ void PlaneTrust::Losses::note_outage(PlantTime now) {
   if (is_within(kDoubt, failed_at, now)) return;
   const Nanos lull = abs(now - std::exchange(failed_at, now));
   outages = lull < kMemory ? std::min(outages + 1, kFlapping) : 1;
-  if (outages == kFlapping) doubt_for(now, 2 * lull);
+  if (outages < kFlapping) return;
+  doubt_for(now, 2 * lull);
+  flapping_until = std::max(flapping_until, now + 2 * lull);
 }
 
 void PlaneTrust::Losses::doubt_for(PlantTime now, Nanos span) {
@@ -63,6 +67,19 @@ bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {
   losses.lossy_at =
       std::min(losses.lossy_at, now);  // or a clock that has gone back would meet the loss again
   return now - losses.lossy_at < losses.doubt;
+}
+
+bool PlaneTrust::is_flapping(PlantTime now, ProcessId origin, Plane plane) {
+  const auto found = losses_.find({origin, plane});
+  if (found == losses_.end()) return false;
+  PlantTime& until = found->second.flapping_until;
+  until = std::min(until, now + 2 * kMemory);  // the clock may have gone back
+  return now < until;
+}
+
+std::size_t PlaneTrust::loss_spells(PlantTime now, Plane plane, const Watch& watch) {
+  const auto found = spells_.find({plane, watch.links});
+  return found == spells_.end() ? 0 : found->second.count(now);
 }
 
 bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest) {
@@ -89,6 +106,13 @@ void PlaneTrust::write_hand_over(pb::HandOverState& out) const {
     lossy.set_plane(static_cast<std::uint32_t>(way.second));
     lossy.set_at(epoch_ns(losses.lossy_at));
     lossy.set_doubt(losses.doubt.count());
+    lossy.set_flapping_until(epoch_ns(losses.flapping_until));
+  }
+  for (const auto& [path, spells] : spells_) {
+    pb::LossSpellsHandOver& written = *out.add_loss_spells();
+    written.set_plane(static_cast<std::uint32_t>(path.first));
+    for (const LinkId link : path.second) written.add_links(link);
+    spells.write_hand_over(written);
   }
   for (const auto& [link, standing] : links_) {
     if (standing.suspect) out.add_suspect_links(link);
@@ -100,7 +124,11 @@ void PlaneTrust::inherit(const pb::HandOverState& old) {
     Losses& losses = losses_[{lossy.origin(), static_cast<Plane>(lossy.plane())}];
     losses.lossy_at = std::max(losses.lossy_at, PlantTime{Nanos{lossy.at()}});
     losses.doubt = std::max({losses.doubt, kDoubt, Nanos{lossy.doubt()}});
+    losses.flapping_until = std::max(losses.flapping_until, PlantTime{Nanos{lossy.flapping_until()}});
   }
+  for (const pb::LossSpellsHandOver& path : old.loss_spells())
+    spells_[{static_cast<Plane>(path.plane()), Links(path.links().begin(), path.links().end())}].inherit(
+        path);
   for (const LinkId link : old.suspect_links()) links_[link] = {.suspect = true};
 }
 

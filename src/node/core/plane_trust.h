@@ -7,6 +7,7 @@
 
 #include "base/io/counters.h"
 #include "node/core/leg.h"
+#include "node/core/loss_spells.h"
 
 namespace fabric {
 
@@ -23,9 +24,12 @@ class PlaneTrust {
   static constexpr Nanos kMemory = 10s;        // two losses this close make a plane lossy
   static constexpr Nanos kDoubt = 3s;          // until it has lost nothing for the span that `live` speaks of
 
+  using Links = boost::container::small_vector<LinkId, 8>;
+
   struct Watch {
     Leg leg;
-    boost::container::small_vector<LinkId, 8> links;  // of its path
+    Links links;            // of its path
+    DropRecord drops = {};  // on that path
     PlantTime vouched_at;
     PlantTime joined_at;
     PacketNumber moved_by;  // packets up to here were on their way when the path last changed
@@ -41,6 +45,10 @@ class PlaneTrust {
   // flow from that node, since one flow has too few datagrams to show light loss soon.
   void charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, std::uint64_t packets);
   bool is_losing(PlantTime now, ProcessId origin, Plane plane);
+  bool is_flapping(PlantTime now, ProcessId origin, Plane plane);  // for outages that keep coming back
+
+  // Of its path, whichever flows it carried then.
+  std::size_t loss_spells(PlantTime now, Plane plane, const Watch& watch);
 
   // Only of a leg that is delivering.
   bool is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest);
@@ -66,6 +74,7 @@ class PlaneTrust {
     std::array<Nanos, 2> lulls{};  // the longest between such losses, and the next longest
     PlantTime failed_at;           // the latest outage that came after a doubt could have ended
     int outages = 0;               // such ones running
+    PlantTime flapping_until;
 
     void note(PlantTime now, bool stray);
     void note_outage(PlantTime now);
@@ -75,6 +84,7 @@ class PlaneTrust {
   std::unordered_map<LinkId, Standing> links_;
   // By source node, so that they outlive flows and paths.
   std::map<std::pair<ProcessId, Plane>, Losses> losses_;
+  std::map<std::pair<Plane, Links>, LossSpells> spells_;  // by path, so that they outlast a take
   std::array<std::uint64_t, std::size(kPlanes)> lost_{};
 };
 

@@ -5,23 +5,21 @@
 
 #include "base/io/sabotage.h"
 #include "base/wire/video.h"
+#include "node/core/shuffle.h"
+#include "plant/channel_map.h"
 #include "plant/in_step.h"
 
 namespace fabric {
 namespace {
 
-// After a stall, frames up to this late are still written, so that a recording has no gap.
-constexpr Nanos kLatest = 100ms;
-
-// But a node that can never catch up would then be late with every frame. Skipping some puts the rest on
-// time.
+// A node that can never catch up would be late with every frame. Skipping some puts the rest on time.
 constexpr Nanos kLatestWhenSwamped = 5ms;
 
-// A cut whose media or entry is a moment late is better written that late than missed. No margin counts
-// on this, and it ends well inside the 5 ms within which a frame is on time.
-constexpr Nanos kRescue = 3ms;
 constexpr Nanos kOnTime = 5ms;
+constexpr Nanos kRoutersWaking = 15ms;  // one that stalled with the node may keep its media for a slot
 constexpr Nanos kRescuePause = 250us;
+constexpr Nanos kRescuePauseWhenFull = 1ms;  // each wake-up then holds up the media that it looks for
+constexpr Nanos kLaggardPause = 2ms;         // backfill wakes the node sooner
 
 // Frames that were written further ahead than this are of another time than the plant's, such as a wrong
 // date. To wait for it would leave the output dead.
@@ -34,17 +32,22 @@ constexpr Nanos kDateWait = 2s;
 
 constexpr std::size_t kFeedsLead = 3;  // destinations
 
-// Big pictures are drawn so many at a time, and then published.
-constexpr std::size_t kDrawnTogether = 8;
+// Big pictures are drawn so many at a time, and then published. That is enough to share among threads.
+std::size_t drawn_together(const Format& format) {
+  return std::max<std::size_t>(8, (16 << 20) / format.max_frame_bytes());
+}
 
 bool fits(const Format& flow, const Format& level) {
   if (flow.essence != level.essence) return false;
-  if (flow.essence == Essence::audio) return flow.instant_bytes() == level.instant_bytes();
+  if (flow.essence == Essence::audio) return true;  // its channels are mapped
+  if (flow.compressed() || level.compressed()) return is_same_signal(flow, level);
   return flow.rate == level.rate && flow.max_frame_bytes() == level.max_frame_bytes();
 }
 
-std::size_t write_blank(Rate rate, const Format& format, FrameNumber frame, MutableBytes out) {
+std::size_t write_blank(Rate rate, const Format& format, FrameNumber frame, Bytes black_frame,
+                        MutableBytes out) {
   if (format.essence == Essence::data) return 0;
+  if (format.compressed()) return std::ranges::copy(black_frame, out.begin()).out - out.begin();
   if (format.essence == Essence::video) {
     wire::fill_black(format, out.first(format.max_frame_bytes()));
     return format.max_frame_bytes();
@@ -73,45 +76,106 @@ void Playout::take_edition(const Plant& plant, ProcessId self) {
     std::erase_if(group.members, removed);
     std::erase_if(group.waiting, removed);
   }
+  std::erase_if(laggards_, [&](const Group& laggard) { return removed(laggard.members.front()); });
+  regroup(plant);
   ring_.take_edition(plant, self);
   const std::size_t known = index_of_.size();
   index_of_.resize(plant.destinations.size());
   for (const DestinationId id : plant.processes[self].destinations) {
     if (id < known) continue;
     const Destination& destination = plant.destinations[id];
-    std::vector<Format> formats;
-    for (const Level& level : destination.levels) formats.push_back(level.format);
-    const auto alike = [&](const Group& group) {
-      return group.rate == destination.rate && group.link_offset == destination.link_offset &&
-             group.formats == formats;
-    };
-    const std::uint32_t group = std::ranges::find_if(groups_, alike) - groups_.begin();
-    if (group == groups_.size())
-      groups_.push_back({destination.rate, destination.link_offset, formats, formats.front().big()});
+    const std::uint32_t group = group_for(destination, 0);
     groups_[group].members.push_back(outputs_.size());
     groups_[group].waiting.push_back(outputs_.size());
     index_of_[id] = outputs_.size();
     const auto has_output = [](const Level& level) { return level.output.has_value(); };
     outputs_.push_back({id, group, std::ranges::any_of(destination.levels, has_output)});
+    outputs_.back().levels = destination.levels;
+    outputs_.back().tolerance = destination.tolerance;
+    outputs_.back().maps =
+        std::ranges::any_of(destination.levels, [](const Level& level) { return level.pick || level.into; });
+  }
+}
+
+// Among the groups from `first` on, or else a new one.
+std::uint32_t Playout::group_for(const Destination& destination, std::size_t first) {
+  std::vector<Format> formats;
+  for (const Level& level : destination.levels) formats.push_back(level.format);
+  for (std::size_t at = first; at < groups_.size(); ++at) {
+    const Group& group = groups_[at];
+    if (group.rate == destination.rate && group.link_offset == destination.link_offset &&
+        group.offset_changes == destination.offset_changes && group.formats == formats)
+      return at;
+  }
+  groups_.push_back({destination.rate, destination.link_offset, destination.offset_changes, formats,
+                     formats.front().big()});
+  return groups_.size() - 1;
+}
+
+// Groups part where their members' link offsets do, and each part carries on from the same frame.
+void Playout::regroup(const Plant& plant) {
+  const auto spec = [&](std::size_t index) -> const Destination& {
+    return plant.destinations[outputs_[index].id];
+  };
+  for (Group& old : std::exchange(groups_, {})) {
+    const std::size_t first = groups_.size();
+    const auto stays = [&](std::size_t index) { return spec(index).offset_changes == old.offset_changes; };
+    if (std::ranges::all_of(old.members, stays)) {
+      for (const std::size_t index : old.members) outputs_[index].group = first;
+      groups_.push_back(std::move(old));
+      continue;
+    }
+    for (const std::size_t index : old.members) {
+      outputs_[index].group = group_for(spec(index), first);
+      groups_[outputs_[index].group].members.push_back(index);
+    }
+    for (Group& part : std::span(groups_).subspan(first)) begin_frame(part, old.frame);
+  }
+  for (Group& laggard : laggards_) {
+    laggard.link_offset = spec(laggard.members.front()).link_offset;
+    laggard.offset_changes = spec(laggard.members.front()).offset_changes;
   }
 }
 
 FrameNumber Playout::next_frame(LocalTime now, DestinationId destination) const {
   const Output& output = outputs_[index_of_[destination]];
   const Group& group = groups_[output.group];
+  if (output.lags) return output.next;
   if (group.frame != FrameNumber{}) return std::max(output.next, group.frame);
-  return first_frame_due(clock_.plant_time(now), group.rate, group.link_offset);
+  return group.times().first_due(clock_.plant_time(now));
+}
+
+FrameNumber Playout::unwritten_from(LocalTime now, DestinationId destination) const {
+  return next_frame(now, destination) - outputs_[index_of_[destination]].skipped;
+}
+
+// A longer gap may be a wrong time, which will be taken back. No take may fire for having fallen in that.
+void Playout::skip_to(Group& group, FrameNumber frame) {
+  for (const std::size_t index : group.members) {
+    Output& output = outputs_[index];
+    if (output.lags != group.lags || group.frame == FrameNumber{} || output.next >= frame) continue;
+    const std::int64_t frames = frame - std::max(output.next, group.frame);
+    frames_skipped_ += frames;
+    output.skipped += frames;
+    if (output.skipped > kLongestPause / frame_period(group.rate)) output.skipped = 0;
+    output.next = frame;
+  }
+  begin_frame(group, frame);
 }
 
 void Playout::begin_frame(Group& group, FrameNumber frame) const {
   group.frame = frame;
   group.start = frame_start(frame, group.rate);
   group.end = frame_start(frame + 1, group.rate);
-  group.due = frame_due(frame, group.rate, group.link_offset);
+  group.due = group.times().due(frame);
   group.waiting = group.members;
+  std::erase_if(group.waiting, [&](std::size_t index) {
+    return outputs_[index].lags != group.lags || outputs_[index].next > frame;
+  });
   group.rescue_until = group.due + kRescue;
   group.no_use_before = worth_trying_at(group);
   group.parts.assign(group.formats.size(), {});
+  group.originals.clear();
 }
 
 // Of the time that a frame has in hand, what it may give up to share a wake-up. A node that writes ahead for
@@ -127,10 +191,11 @@ PlantTime Playout::worth_trying_at(const Group& group) const {
   const auto ready_after = [&](std::size_t index) {
     return std::max(stalls ? 0ns : outputs_[index].comes_after, outputs_[index].told_after);
   };
-  Nanos first = group.link_offset;
+  const Nanos offset = group.due - group.end;
+  Nanos first = offset;
   for (const std::size_t index : group.waiting) first = std::min(first, ready_after(index));
-  first = std::max(first, group.link_offset - write_ahead_.used_at(group.rate));
-  const Nanos latest = first + time_to_share(group.link_offset - first);
+  first = std::max(first, offset - write_ahead_.used_at(group.rate));
+  const Nanos latest = first + time_to_share(offset - first);
   for (const std::size_t index : group.waiting) {
     if (ready_after(index) <= latest) first = std::max(first, ready_after(index));
   }
@@ -139,8 +204,8 @@ PlantTime Playout::worth_trying_at(const Group& group) const {
 
 // The process before this one may have run ahead, and no frame is written twice.
 FrameNumber Playout::frame_to_resume_at(const Group& group, PlantTime time) const {
-  FrameNumber frame = first_frame_due(time, group.rate, group.link_offset);
-  const FrameNumber furthest = first_frame_due(time + kLongestPause, group.rate, group.link_offset);
+  FrameNumber frame = group.times().first_due(time);
+  const FrameNumber furthest = group.times().first_due(time + kLongestPause);
   for (const std::size_t index : group.members) {
     if (const FrameNumber last = ring_.last_frame(index); last <= furthest) frame = std::max(frame, last + 1);
   }
@@ -179,43 +244,59 @@ const FrameParts& Playout::parts_of(Group& group, std::size_t level, const Feed&
   return parts;
 }
 
-LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
+LocalTime Playout::poll(LocalTime now, Nanos late, LocalTime anyway, Switcher& switcher) {
   if (groups_.empty() || !clock_.locked() || clock_.may_be_far_ahead()) return LocalTime::max();
   const PlantTime time = clock_.plant_time(now) + clock_.output_lead();
+  respite_.begin_turn(time, late);
   shares_time_ = switcher.shares_time();
   if (awaits_date(now)) return LocalTime::max();
   const bool other_time = std::exchange(founded_, clock_.founded()) != clock_.founded();
   for (Group& group : groups_) {
-    if (time - group.due > (strain_ == Strain::swamped ? kLatestWhenSwamped : kLatest)) {
+    if (other_time && group.frame > frame_to_resume_at(group, time)) {
       const FrameNumber frame = frame_to_resume_at(group, time);
-      if (group.frame != FrameNumber{}) frames_skipped_ += (frame - group.frame) * group.members.size();
+      for (const std::size_t index : group.members) set_next_frame(outputs_[index].id, frame);
       begin_frame(group, frame);
-    } else if (other_time && group.frame > frame_to_resume_at(group, time)) {
-      begin_frame(group, frame_to_resume_at(group, time));
-      for (const std::size_t index : group.members) outputs_[index].next = group.frame;
     }
-    while (time >= group.due - write_ahead_.used_at(group.rate)) {
-      // After a stall the frame is late anyway, and the joins may only now be leaving.
-      if (group.tried != group.frame && time > group.due + kOnTime) group.rescue_until = time + kRescue;
-      group.rescues = time >= group.due && time + clock_.rough_bound(now) < group.rescue_until;
-      output_ready(now, switcher, group, time >= group.due + (SABOTAGED("playout-waits") ? 20ms : 0ms));
-      group.tried = group.frame;
-      if (!group.waiting.empty()) break;
-      begin_frame(group, group.frame + 1);
-    }
-    // A frame that should have come is tried again halfway to its time: when many do, the host is short of
-    // CPU. A node that writes further ahead must not sleep through most of that.
-    const Nanos half =
-        time < group.due - kWriteAhead && strain_ < Strain::full ? 0ns : (group.due - time) / 2;
-    const bool overdue = group.tried == group.frame && group.no_use_before <= time;
-    const Nanos pause = overdue ? std::max<Nanos>(2ms, half) : 0ns;
-    group.next_try = time >= group.due ? time + kRescuePause
-                                       : std::clamp(std::max(time + pause, group.no_use_before),
-                                                    group.due - write_ahead_.used_at(group.rate), group.due);
+    advance(now, time, switcher, group, FrameNumber{std::numeric_limits<std::int64_t>::max()});
   }
+  advance_laggards(now, time, switcher);
+  PlantTime wake = std::min(shared_wake(time + (anyway - now)), punctuality_.review(time));
+  if (!laggards_.empty()) wake = std::min(wake, time + kLaggardPause);
   // A microsecond on, so that rounding cannot wake the node just short of the time.
-  const PlantTime wake = std::min(shared_wake(time + (anyway - now)), punctuality_.review(time));
   return clock_.local_time(wake - clock_.output_lead()) + 1us;
+}
+
+// Writes the frames that are ready, short of `end`.
+void Playout::advance(LocalTime now, PlantTime time, Switcher& switcher, Group& group, FrameNumber end) {
+  if (time - group.due > (strain_ == Strain::swamped ? kLatestWhenSwamped : kLatestFrame))
+    skip_to(group, std::min(frame_to_resume_at(group, time), end));
+  // After a stall, a take for this frame may be still to read. But a frame that can just be on time is not
+  // made late for that, and on a full host the next wake-up would be late too.
+  if (respite_.is_settling() && strain_ < Strain::full &&
+      (time < group.due + kRescue || time > group.due + kOnTime)) {
+    group.next_try = std::max(time + kRescuePause, group.due - write_ahead_.used_at(group.rate));
+    return;
+  }
+  while (group.frame < end && time >= group.due - write_ahead_.used_at(group.rate)) {
+    // After a stall the frame is late anyway, and what it waits for may be only a moment behind.
+    if (group.tried != group.frame && time > group.due + kOnTime) group.rescue_until = time + kRescue;
+    group.rescues = time >= group.due && time + clock_.rough_bound(now) < group.rescue_until;
+    group.has_respite = time >= group.due && has_respite(group, time);
+    group.awaits_routers =
+        (group.lags && group.has_respite) || time < respite_.until(group.due, kRoutersWaking);
+    output_ready(now, switcher, group, time >= group.due + (SABOTAGED("playout-waits") ? 20ms : 0ms));
+    group.tried = group.frame;
+    if (!group.waiting.empty()) break;
+    begin_frame(group, group.frame + 1);
+  }
+  // A frame that should have come is tried again halfway to its time: when many do, the host is short of
+  // CPU. A node that writes further ahead must not sleep through most of that.
+  const Nanos half = time < group.due - kWriteAhead && strain_ < Strain::full ? 0ns : (group.due - time) / 2;
+  const bool overdue = group.tried == group.frame && group.no_use_before <= time;
+  const Nanos pause = overdue ? std::max<Nanos>(2ms, half) : 0ns;
+  group.next_try = time >= group.due ? time + (strain_ < Strain::full ? kRescuePause : kRescuePauseWhenFull)
+                                     : std::clamp(std::max(time + pause, group.no_use_before),
+                                                  group.due - write_ahead_.used_at(group.rate), group.due);
 }
 
 // The latest time that some group wants, of those that the most pressed group can wait for.
@@ -234,7 +315,11 @@ PlantTime Playout::shared_wake(PlantTime anyway) const {
 void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance) {
   settled_.clear();
   std::erase_if(group.waiting, [&](std::size_t index) {
-    // Plain RTP is paced from the due time, and cannot wait.
+    if (group.has_respite && switcher.lacks_media(outputs_[index].id, group.frame)) {
+      if (!group.lags) fall_behind(group, index);
+      return !group.lags;
+    }
+    // Plain RTP is paced from the due time, so it waits only after a stall, which has upset that anyway.
     if (group.rescues && !outputs_[index].sent_out && switcher.awaits_take(outputs_[index].id, group.frame))
       return false;
     const RouteChoice choice = switcher.choose(outputs_[index].id, group.frame, last_chance);
@@ -244,11 +329,11 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
     return true;
   });
   look_up_routes();
+  const std::size_t together = group.big && !rehearsing_ ? drawn_together(group.formats.front()) : 0;
   for (std::size_t i = 0; i < settled_.size(); ++i) {
     told_by_ = {};
-    if (i % kDrawnTogether == 0 && group.big)
-      draw_ahead(group, std::span(settled_).subspan(i, std::min(kDrawnTogether, settled_.size() - i)),
-                 last_chance);
+    if (together != 0 && i % together == 0)
+      draw_ahead(group, std::span(settled_).subspan(i, std::min(together, settled_.size() - i)), last_chance);
     if (i + kFeedsLead < settled_.size()) {
       for (const FlowId flow : std::span(settled_[i + kFeedsLead].flows).first(group.formats.size())) {
         if (flow != kNoFlow) feeds_.prefetch_feed(flow);
@@ -270,8 +355,8 @@ void Playout::look_up_routes() {
   for (Settled& settled : settled_) {
     settled.flows.fill(kNoFlow);
     if (settled.route == nullptr) continue;
-    std::ranges::copy(*settled.route, settled.flows.begin());
-    for (const FlowId flow : *settled.route) {
+    std::ranges::transform(*settled.route, settled.flows.begin(), whole_flow);
+    for (const FlowId flow : std::span(settled.flows).first(settled.route->size())) {
       if (flow == kNoFlow) continue;
       feeds_.prefetch_flow(flow);
       ring_.prefetch_flow(flow);
@@ -288,7 +373,12 @@ void Playout::draw_ahead(Group& group, std::span<const Settled> some, bool last_
     const Feed* feed = flow == kNoFlow ? nullptr : feeds_.find(flow);
     StampSpan stamps;
     const bool whole = feed != nullptr && fits(feed->packing().format(), format) &&
-                       feed->check(parts_of(group, 0, *feed), stamps) == Mark::none;
+                       feed->check(parts_of(group, 0, *feed), stamps) == Mark::none &&
+                       feed->picture(group.frame).size() <= format.max_frame_bytes();
+    if (whole && ring_.may_share(settled.index) &&
+        (original_for(settled.index, group, 0, flow) != nullptr ||
+         std::ranges::count(wanted, flow, &BigSlots::Wanted::flow) != 0))
+      continue;
     if (whole || flow == kNoFlow || last_chance) wanted.push_back({settled.index, whole ? flow : kNoFlow});
   }
   big_slots_.fill(format, group.frame, wanted);
@@ -310,7 +400,11 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
   if (!gather(now, switcher, group, settled, last_chance)) return false;
   Output& output = outputs_[settled.index];
   const std::span levels(levels_.data(), group.formats.size());
-  const OutputFrame frame{output.id, group.frame, group.due, align(group, last_chance), levels};
+  OutputFrame frame{output.id, group.frame, group.due, align(group, output.tolerance, last_chance), levels};
+  if (output.tolerance > 0ns && frame.alignment == Alignment::proven) {
+    frame.alignment = Alignment::bounded;
+    frame.within = bound_met(group, output.tolerance);
+  }
   const auto unconfirmed = [](const OutputLevel& level) { return level.mark == Mark::clock_unconfirmed; };
   // Confirmation that noise has held back by a slot is worth a moment's wait, unless the sound is out anyway.
   const bool may_wait = !last_chance || (group.rescues && !output.sent_out && output.was_whole);
@@ -330,6 +424,7 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
   write(settled.index, group, frame);
   note_needs(clock_.plant_time(now), settled.index, group);
   output.next = group.frame + 1;
+  output.skipped = 0;
   switcher.played(now, frame);
   if (output.sent_out) sent_out_(frame);
   return true;
@@ -342,6 +437,8 @@ bool Playout::gather(LocalTime now, const Switcher& switcher, Group& group, cons
     OutputLevel& level = levels_[i];
     Part& part = parts_[i];
     level.flow = settled.flows[i];
+    level.channels = settled.route != nullptr ? channels_of((*settled.route)[i]) : std::nullopt;
+    level.mapped = false;
     part.feed = nullptr;
     if (level.flow == kNoFlow) {
       level.mark = settled.route != nullptr ? Mark::unrouted : Mark::no_routes_yet;
@@ -355,7 +452,13 @@ bool Playout::gather(LocalTime now, const Switcher& switcher, Group& group, cons
       part.stamps = StampSpan(feeds_.node_of(level.flow));
       level.mark = part.feed->check(part.packets, part.stamps);
       if (level.mark != Mark::none && !last_chance)
-        feeds_.miss(now, level.flow, part.packets.end, group.end, group.link_offset);
+        feeds_.miss(now, level.flow, part.packets.end, group.end, group.due - group.end);
+      // A route outlasts a change to the plant that lowers its destination's bit rate.
+      if (level.mark == Mark::none && group.formats[i].compressed() &&
+          feed->coded_size(part.packets) > group.formats[i].max_frame_bytes())
+        level.mark = Mark::oversized;
+      if (group.formats[i].essence == Essence::audio && !map_channels(outputs_[settled.index], group, i))
+        level.mark = Mark::no_such_channels;
       if (feed->is_tagged() &&
           feed->has_other_stream(part.packets,
                                  switcher.stream_named(outputs_[settled.index].id, group.frame, i)))
@@ -364,14 +467,28 @@ bool Playout::gather(LocalTime now, const Switcher& switcher, Group& group, cons
       if (group.formats[i].essence != Essence::audio)
         part.stamps.captured_by(group.start + (group.end - group.start) / 2);
     }
-    if (level.mark != Mark::none && !last_chance) return false;
+    if (level.mark != Mark::none &&
+        (!last_chance || (group.awaits_routers && outputs_[settled.index].was_whole)))
+      return false;
   }
+  return true;
+}
+
+// False if the flow's channels do not fill the level. Most sound plays as it comes, and reads no plant row.
+bool Playout::map_channels(const Output& output, const Group& group, std::size_t level) {
+  const Format& flow = parts_[level].feed->packing().format();
+  if (!output.maps && !levels_[level].channels && is_same_signal(flow, group.formats[level])) return true;
+  const auto channels = channels_played(flow, levels_[level].channels, output.levels[level]);
+  if (!channels) return false;
+  parts_[level].channels = *channels;
+  levels_[level].mapped = !is_same_signal(flow, group.formats[level]) || channels->first != 0 ||
+                          channels->count() != flow.channels;
   return true;
 }
 
 // A level plays only if it agrees with every level before it that plays. Video is first, so the picture
 // stays.
-Alignment Playout::align(const Group& group, bool last_chance) {
+Alignment Playout::align(const Group& group, Nanos tolerance, bool last_chance) {
   Alignment alignment = Alignment::none;
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     Mark& mark = levels_[i].mark;
@@ -380,7 +497,7 @@ Alignment Playout::align(const Group& group, bool last_chance) {
     const std::size_t end = alignment == Alignment::none ? i + 1 : i;
     for (std::size_t other = 0; other < end && mark == Mark::none; ++other) {
       if (levels_[other].mark != Mark::none) continue;
-      const Agreement agreement = judge(group, parts_[other].stamps, parts_[i].stamps, last_chance);
+      const Agreement agreement = judge(group, other, i, tolerance, last_chance);
       assumed |= agreement == Agreement::assumed;
       if (other == i) break;
       if (agreement == Agreement::unconfirmed) mark = Mark::clock_unconfirmed;
@@ -401,12 +518,31 @@ bool Playout::are_in_step(std::size_t earlier, std::size_t later) const {
                         {levels_[later].flow, second.cohort()}, first.shares_clock(second));
 }
 
+// Of the levels that play, which have each been judged to be within the tolerance.
+Nanos Playout::bound_met(const Group& group, Nanos tolerance) const {
+  Nanos bound{kNanosPerSecond / kSampleRate + 1};
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
+    for (std::size_t other = 0; other < i && levels_[i].mark == Mark::none; ++other) {
+      if (levels_[other].mark != Mark::none) continue;
+      bound =
+          std::max(bound, feeds_.ledger().most_apart(parts_[other].stamps, parts_[i].stamps, group.start));
+    }
+  }
+  return std::min(bound, tolerance);
+}
+
 // A stamp speaks for a clock against the routers that it has passed. Steps that they all share are heard of
 // beside the media.
-Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const {
+Agreement Playout::judge(const Group& group, std::size_t earlier, std::size_t later, Nanos tolerance,
+                         bool last_chance) const {
+  const StampSpan& a = parts_[earlier].stamps;
+  const StampSpan& b = parts_[later].stamps;
   const bool one_clock = a.shares_clock(b);
+  const bool by_arrival = !one_clock && (a.assumed() || b.assumed()) &&
+                          accepts_arrival(*plant_, levels_[earlier].flow, levels_[later].flow);
   const bool suspect = !one_clock && clock_.suspects(a.clock(), b.clock(), group.start, group.end);
-  const Agreement agreement = feeds_.ledger().judge(a, b, group.start, group.end, suspect);
+  const Agreement agreement =
+      feeds_.ledger().judge(a, b, group.start, group.end, suspect, tolerance, by_arrival);
   if (one_clock || agreement == Agreement::too_wide) return agreement;
   told_by_ = std::max(told_by_, clock_.told_by(a.clock(), b.clock(), group.end));
   if (clock_.parted(a.clock(), b.clock(), group.start, group.end)) {
@@ -430,35 +566,98 @@ void Playout::note_needs(PlantTime now, std::size_t index, const Group& group) {
                            {},    group.start, group.end,       group.due};
     for (std::size_t other = 0; other < group.formats.size() && plays(i) && !feeds_.is_local(need.flow);
          ++other) {
-      if (plays(other) && parts_[other].stamps.clock() != part.stamps.clock())
-        need.confirmation = part.stamps;
+      if (!plays(other) || parts_[other].stamps.clock() == part.stamps.clock()) continue;
+      need.confirmation = part.stamps;
+      if (!feeds_.is_local(levels_[other].flow)) need.beside = parts_[other].stamps;
     }
+    for (std::size_t other = 0; other < group.formats.size(); ++other)
+      need.two_clocks |=
+          parts_[other].feed != nullptr && feeds_.node_of(levels_[other].flow) != feeds_.node_of(need.flow);
     punctuality_.note(now, need);
   }
 }
 
-void Playout::write(std::size_t index, const Group& group, const OutputFrame& frame) {
+// Whether the level being put together is just its flow's bytes, and enough of them to be worth a look-up.
+bool Playout::is_shareable(std::size_t index, const Group& group, std::size_t level) const {
+  constexpr std::size_t kLeastShared = 4096;
+  const Format& format = group.formats[level];
+  return ring_.may_share(index) && levels_[level].mark == Mark::none && !levels_[level].mapped &&
+         (format.essence == Essence::video || !outputs_[index].maps) &&
+         format.max_frame_bytes() >= kLeastShared && !rehearsing_;
+}
+
+// An RTP output sends from its slot for some frames, and so needs its own.
+const Playout::Original* Playout::original_for(std::size_t index, const Group& group, std::size_t level,
+                                               FlowId flow) const {
+  const auto found = group.originals.find({flow, level});
+  return found == group.originals.end() || outputs_[index].sent_out ? nullptr : &found->second;
+}
+
+void Playout::write(std::size_t index, Group& group, const OutputFrame& frame) {
+  std::array<std::uint32_t, kMaxLevels> shared{};
+  for (std::size_t i = 0; ring_.may_share(index) && i < group.formats.size(); ++i) {
+    const Original* original =
+        is_shareable(index, group, i) ? original_for(index, group, i, levels_[i].flow) : nullptr;
+    if (original != nullptr)
+      std::tie(shared[i], levels_[i].bytes) = std::pair(original->offset, original->bytes);
+  }
   const BigSlots::Wanted picture{index, levels_[0].mark == Mark::none ? levels_[0].flow : kNoFlow};
-  if (group.big) big_slots_.fill(group.formats.front(), frame.frame, {&picture, 1});
+  if (group.big && needs_picture(index) && shared[0] == 0)
+    big_slots_.fill(group.formats.front(), frame.frame, {&picture, 1});
   OutputFrame kept = frame;
   kept.frame = number_in_ring(index, group);
-  if (kept.frame != frame.frame) kept.due = frame_due(kept.frame, group.rate, group.link_offset);
-  MutableBytes room = ring_.begin(index);
+  if (kept.frame != frame.frame) kept.due = group.times().due(kept.frame);
+  const MutableBytes slot = ring_.begin(index);
+  MutableBytes rest = slot;
   bool marked = false;
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     OutputLevel& level = levels_[i];
     const Format& format = group.formats[i];
-    const std::size_t size = i == 0 && group.big        ? format.max_frame_bytes()
-                             : level.mark == Mark::none ? parts_[i].feed->copy(parts_[i].packets, room)
-                                                        : write_blank(group.rate, format, kept.frame, room);
-    level.bytes = room.first(size);
-    room = room.subspan(RingWriter::level_room(format));
+    const bool drawn = i == 0 && group.big;
+    const MutableBytes room = std::exchange(rest, rest.subspan(RingWriter::level_room(format)));
+    if (shared[i] != 0) continue;
+    if (!needs_picture(index) && format.essence == Essence::video) {
+      level.bytes = room.first(0);
+    } else if (level.mark == Mark::none) {
+      level.bytes =
+          room.first(drawn ? parts_[i].feed->picture(frame.frame).size() : copy_level(group, i, room));
+    } else {
+      const Bytes black = outputs_[index].levels[i].black_frame;
+      level.bytes = room.first(drawn && !format.compressed()
+                                   ? format.max_frame_bytes()
+                                   : write_blank(group.rate, format, kept.frame, black, room));
+    }
+    if (is_shareable(index, group, i))
+      group.originals[{level.flow, i}] = {ring_.shared_offset(index), level.bytes};
     marked |= level.mark != Mark::none && level.mark != Mark::unrouted;
   }
-  ring_.finish(index, kept, group.formats);
-  if (group.big) big_slots_.published(frame.frame, picture);
+  if (outputs_[index].maps) lay_inserts(outputs_[index], group, slot);
+  ring_.finish(index, kept, group.formats, shared);
+  if (group.big && !rehearsing_)
+    shared[0] == 0 ? big_slots_.published(frame.frame, picture) : big_slots_.passed_over(index);
   ++frames_written_;
   frames_marked_ += marked ? 1 : 0;
+}
+
+std::size_t Playout::copy_level(const Group& group, std::size_t level, MutableBytes out) {
+  const Part& part = parts_[level];
+  if (!levels_[level].mapped) return part.feed->copy(part.packets, out);
+  if (unmapped_.size() < part.packets.bytes) unmapped_.resize(part.packets.bytes);
+  const Bytes whole = Bytes(unmapped_).first(part.feed->copy(part.packets, unmapped_));
+  return pick_channels(whole, part.feed->packing().format(), part.channels, out, group.formats[level]);
+}
+
+// One that is marked lays its silence: what it replaces was not asked for, and may not be fit to air.
+void Playout::lay_inserts(const Output& output, const Group& group, MutableBytes slot) {
+  for (std::size_t i = 0; i < output.levels.size(); ++i) {
+    const std::optional<Insert>& insert = output.levels[i].into;
+    if (!insert || levels_[i].flow == kNoFlow) continue;
+    OutputLevel& under = levels_[insert->level];
+    insert_channels(levels_[i].bytes, insert->channels,
+                    slot.subspan(under.bytes.data() - slot.data(), under.bytes.size()),
+                    group.formats[insert->level]);
+    under.mapped = true;
+  }
 }
 
 void Playout::count(const CounterSink& sink) const {

@@ -8,16 +8,18 @@ namespace fabric {
 // The old process may have written a frame for only some of a group.
 void Playout::resume() {
   const auto next_of = [&](std::size_t index) { return outputs_[index].next; };
+  for (const Group& laggard : std::exchange(laggards_, {})) outputs_[laggard.members.front()].lags = false;
   for (Group& group : groups_) {
     if (group.members.empty()) continue;
     begin_frame(group, next_of(std::ranges::min(group.members, {}, next_of)));
-    std::erase_if(group.waiting, [&](std::size_t index) { return next_of(index) > group.frame; });
   }
 }
 
 void Playout::reopen_rings(const Plant& plant, ProcessId self) {
   ring_ = RingWriter(plant, self, io_);
   ring_.take_edition(plant, self);
+  big_slots_.start_afresh();
+  rehearsing_ = false;
   frames_written_ = frames_marked_ = frames_skipped_ = 0;  // those of the rehearsal were never output
 }
 

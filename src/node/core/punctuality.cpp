@@ -16,6 +16,16 @@ constexpr Nanos kSpell = 500ms;  // late frames that are closer than this, and a
 constexpr Nanos kConfirmationPutOff = 15ms;  // by a spoilt exchange, and the slot that it then misses
 constexpr Nanos kInHand = 2ms;               // for late wake-ups on the way
 
+// Lost clock messages leave no gap in the media. Confirmation may then come in time, but over a failed link.
+bool parts_its_clocks(const ClockLedger& ledger, const Punctuality::Need& need, Plane plane) {
+  const auto is_confirmed = [&](const StampSpan& span) {
+    return ledger.has_confirmation(span, need.start, need.end, 0ns, plane);
+  };
+  return need.confirmation && need.beside &&
+         !ledger.confirms_alike(*need.confirmation, *need.beside, need.start, need.end, plane) &&
+         is_confirmed(*need.confirmation) && is_confirmed(*need.beside);
+}
+
 }  // namespace
 
 void Punctuality::Spell::note(PlantTime now, Nanos frame, Nanos patience) {
@@ -48,24 +58,38 @@ bool Punctuality::is_close(PlantTime time, const Need& need, Plane plane) const 
          feeds_.is_behind_plan(need.flow, plane, time);
 }
 
+Punctuality::Record& Punctuality::record_of(const Need& need, Plane plane) {
+  std::vector<Records>& records = records_[need.level];
+  if (need.output >= records.size()) records.resize(outputs_.size());
+  if (!std::exchange(outputs_[need.output][need.level].has_records, true)) records[need.output] = {};
+  return records[need.output][static_cast<int>(plane)];
+}
+
 void Punctuality::note(PlantTime now, const Need& need) {
   if (need.output >= outputs_.size()) outputs_.resize(need.output + 1);
   Level& level = outputs_[need.output][need.level];
   if (level.flow != need.flow) level = {need.flow};
+  level.two_clocks = need.two_clocks;
   // Packets that came on time are no evidence that confirmation does.
   const bool confirmation_is_new =
       !std::exchange(level.needs_confirmation, need.confirmation.has_value()) && need.confirmation;
   for (const Plane plane : kPlanes) {
-    Record& record = level.planes[static_cast<int>(plane)];
-    if (confirmation_is_new) record.has_been_on_time = false;
+    bool& has_been_on_time = level.has_been_on_time[static_cast<int>(plane)];
+    if (confirmation_is_new) has_been_on_time = false;
+    if (parts_its_clocks(feeds_.ledger(), need, plane)) {
+      Record& record = record_of(need, plane);
+      record.saved_at = now;
+      record.doubted_until =
+          std::clamp(record.doubted_until, now + PlaneTrust::kProof, now + PlaneTrust::kDoubt);
+    }
     if (is_met(now, need, plane) && !is_close(now, need, plane)) {
-      record.has_been_on_time = true;
+      has_been_on_time = true;
     } else if (feeds_.is_delivering(need.flow, plane, now)) {
       const PlantTime early = need.due - kInHand;
       const bool close = is_close(std::max(now, early), need, plane);
-      behind_.push({need, plane, close && record.caught_up ? early : need.due, close});
+      behind_.push({need, plane, close && record_of(need, plane).caught_up ? early : need.due, close});
     } else {
-      record.has_been_on_time = false;
+      has_been_on_time = false;
     }
   }
 }
@@ -77,14 +101,15 @@ PlantTime Punctuality::review(PlantTime now) {
     behind_.pop();
     Level& level = outputs_[need.output][need.level];
     if (level.flow != need.flow || feeds_.find(need.flow) == nullptr) continue;
-    Record& record = level.planes[static_cast<int>(plane)];
+    Record& record = record_of(need, plane);
     if (look_at < need.due) {
       close = is_close(now, need, plane);
       if (close) record.close.note(now, need.end - need.start, kOneDelay);
     }
     if (is_met(now, need, plane)) {
       record.caught_up = true;
-      record.has_been_on_time |= !close && (need.confirmation || !level.needs_confirmation);
+      level.has_been_on_time[static_cast<int>(plane)] |=
+          !close && (need.confirmation || !level.needs_confirmation);
       continue;
     }
     if (now < need.due) {
@@ -100,16 +125,20 @@ PlantTime Punctuality::review(PlantTime now) {
   return PlantTime::max();
 }
 
-Carriages Punctuality::of(PlantTime now, std::size_t output, FlowId flow) const {
-  Carriages found{Carriage::unproven, Carriage::unproven};
+Timeliness Punctuality::of(PlantTime now, std::size_t output, FlowId flow) const {
+  Timeliness found;
   if (output >= outputs_.size()) return found;
   const auto level = std::ranges::find(outputs_[output], flow, &Level::flow);
   if (level == outputs_[output].end()) return found;
-  std::ranges::transform(level->planes, found.begin(), [&](const Record& record) {
-    if (record.late.holds(now)) return Carriage::fails;
-    const bool doubted = record.close.holds(now) || (record.saved_at <= now && now < record.doubted_until);
-    return record.has_been_on_time && !doubted ? Carriage::proven : Carriage::unproven;
-  });
+  found.two_clocks = level->two_clocks;
+  for (std::size_t plane = 0; plane < found.planes.size(); ++plane) {
+    if (level->has_been_on_time[plane]) found.planes[plane] = Carriage::proven;
+    if (!level->has_records) continue;
+    const Record& record = records_[level - outputs_[output].begin()][output][plane];
+    if (record.close.holds(now) || (record.saved_at <= now && now < record.doubted_until))
+      found.planes[plane] = Carriage::unproven;
+    if (record.late.holds(now)) found.planes[plane] = Carriage::fails;
+  }
   return found;
 }
 

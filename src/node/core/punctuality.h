@@ -20,6 +20,8 @@ class Punctuality {
     PlantTime start;
     PlantTime end;
     PlantTime due;
+    bool two_clocks = false;               // whether or not they play
+    std::optional<StampSpan> beside = {};  // that other clock, unless it is this node's own
   };
 
   explicit Punctuality(const Feeds& feeds) : feeds_(feeds) {}
@@ -29,7 +31,7 @@ class Punctuality {
   // Looks again at the planes that were behind. Returns when the next of those is due.
   PlantTime review(PlantTime now);
 
-  Carriages of(PlantTime now, std::size_t output, FlowId flow) const;
+  Timeliness of(PlantTime now, std::size_t output, FlowId flow) const;
 
  private:
   // Frames with one flaw, each soon after the last.
@@ -42,8 +44,8 @@ class Punctuality {
     bool holds(PlantTime now) const { return lasting && since <= now && now < until; }
   };
 
+  // Of a plane that has been behind.
   struct Record {
-    bool has_been_on_time = false;
     bool caught_up = false;  // when it was last behind. Only then is it worth a wake-up to see how soon
     Spell late;
     Spell close;  // with too little in hand
@@ -56,11 +58,15 @@ class Punctuality {
     void note_saved(PlantTime now, Nanos window);
   };
 
+  // All that a frame touches while both planes are on time.
   struct Level {
     FlowId flow = kNoFlow;
     bool needs_confirmation = false;
-    std::array<Record, std::size(kPlanes)> planes{};
+    bool two_clocks = false;
+    bool has_records = false;  // otherwise those in its place are of an earlier flow
+    std::array<bool, std::size(kPlanes)> has_been_on_time{};
   };
+  using Records = std::array<Record, std::size(kPlanes)>;
 
   struct Behind {
     Need need;
@@ -70,11 +76,13 @@ class Punctuality {
     bool operator<(const Behind& other) const { return look_at > other.look_at; }
   };
 
+  Record& record_of(const Need& need, Plane plane);
   bool is_met(PlantTime now, const Need& need, Plane plane) const;
   bool is_close(PlantTime time, const Need& need, Plane plane) const;
 
   const Feeds& feeds_;
   std::vector<std::array<Level, kMaxLevels>> outputs_;
+  std::array<std::vector<Records>, kMaxLevels> records_;  // by level, then output
   std::priority_queue<Behind> behind_;
 };
 

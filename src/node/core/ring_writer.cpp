@@ -75,7 +75,10 @@ RingWriter::RingWriter(const Plant& plant, ProcessId self, Io& io)
   if (first.empty()) return;
   const Layout layout(plant, first);
   const MutableBytes ring = io.map_ring(layout.size);
-  open(plant, layout, ring);
+  const std::uint32_t version = plant.processes[self].ring_layout;
+  open(plant, layout, ring, version);
+  first_ring_ = ring.data();
+  if (version == kSharingRingVersion && ring.size() <= kSharedLevel * kSlotUnit) sharers_ = places_.size();
   first_entries_ = {at<RingEntry>(ring.data(), layout.entries_offset), first.size()};
 }
 
@@ -102,7 +105,7 @@ void RingWriter::take_edition(const Plant& plant, ProcessId self) {
 }
 
 // After a restart the heads carry on, so that readers need not notice.
-void RingWriter::open(const Plant& plant, const Layout& layout, MutableBytes ring) {
+void RingWriter::open(const Plant& plant, const Layout& layout, MutableBytes ring, std::uint32_t version) {
   for (std::size_t index = 0; index < layout.slots.size(); ++index) {
     const Layout::Slots& slots = layout.slots[index];
     const Destination& destination = plant.destinations[slots.id];
@@ -123,7 +126,7 @@ void RingWriter::open(const Plant& plant, const Layout& layout, MutableBytes rin
     places_.push_back({&ring[slots.offset], head, slots.bytes, slots.content_offset, slots.count, *head});
   }
   RingHeader& header = *at<RingHeader>(ring.data());
-  header.version = kRingVersion;
+  header.version = version;
   header.destination_count = layout.slots.size();
   header.heads_offset = layout.heads_offset;
   header.entries_offset = layout.entries_offset;
@@ -162,21 +165,25 @@ MutableBytes RingWriter::begin(std::size_t index, std::uint32_t ahead) {
   return {room(index, ahead), place.slot_bytes - place.content_offset};
 }
 
-void RingWriter::finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats) {
+void RingWriter::finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats,
+                        std::span<const std::uint32_t> shared) {
   Place& place = places_[index];
   std::uint8_t* start = slot(place);
   SlotHeader& header = *at<SlotHeader>(start);
   header.frame = frame.frame.value;
   header.due_ns = epoch_ns(frame.due);
   header.alignment = static_cast<std::uint8_t>(frame.alignment);
+  header.within_ns = frame.within.count();
   for (std::size_t i = 0; i < frame.levels.size(); ++i) {
     const OutputLevel& level = frame.levels[i];
     at<SlotLevel>(start, sizeof(SlotHeader))[i] = {
         .source = level.flow == kNoFlow ? kNoSource : source_of_[level.flow],
-        .offset = static_cast<std::uint32_t>(level.bytes.data() - start),
+        .offset = shared[i] != 0 ? shared[i] : static_cast<std::uint32_t>(level.bytes.data() - start),
         .size = static_cast<std::uint32_t>(level.bytes.size()),
         .essence = static_cast<std::uint8_t>(formats[i].essence),
-        .mark = static_cast<std::uint8_t>(level.mark)};
+        .mark = static_cast<std::uint8_t>(level.mark),
+        .first_channel = static_cast<std::uint8_t>(level.channels ? level.channels->first + 1 : 0),
+        .last_channel = static_cast<std::uint8_t>(level.channels ? level.channels->last + 1 : 0)};
   }
   publish(header.sequence, ++place.head);
   publish(*place.published_head, place.head);

@@ -44,8 +44,16 @@ class RingWriter {
   void prefetch_for(std::size_t index) const;
   void prefetch_flow(FlowId flow) const { prefetch(&source_of_[flow], 1); }
 
-  // Describes the levels, whose bytes lie in that room, and publishes the slot.
-  void finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats);
+  // Whether its ring has layout 2, and then the offset by which a level may name its next slot.
+  bool may_share(std::size_t index) const { return index < sharers_; }
+  std::uint32_t shared_offset(std::size_t index) const {
+    return kSharedLevel | (slot(places_[index]) - first_ring_) / kSlotUnit;
+  }
+
+  // Describes the levels, and publishes the slot. Their bytes lie in that room, unless they have such an
+  // offset.
+  void finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats,
+              std::span<const std::uint32_t> shared);
 
   // What one level's bytes may take up in the room.
   static std::size_t level_room(const Format& format);
@@ -62,11 +70,14 @@ class RingWriter {
 
   struct Layout;
 
-  void open(const Plant& plant, const Layout& layout, MutableBytes ring);
+  void open(const Plant& plant, const Layout& layout, MutableBytes ring,
+            std::uint32_t version = kRingVersion);
   static std::uint8_t* slot(const Place& place, std::uint32_t ahead = 0);
 
   Io* io_;
   std::span<RingEntry> first_entries_;
+  const std::uint8_t* first_ring_ = nullptr;
+  std::size_t sharers_ = 0;
   DestinationId next_added_;  // the lowest id that may yet need a ring
   std::vector<Place> places_;
   std::vector<SourceId> source_of_;  // by flow

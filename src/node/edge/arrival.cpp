@@ -1,6 +1,7 @@
 #include "node/edge/arrival.h"
 
 #include "base/wire/anc.h"
+#include "base/wire/codec.h"
 #include "base/wire/video.h"
 
 namespace fabric::edge {
@@ -8,6 +9,9 @@ namespace fabric::edge {
 bool is_second_field(const Format& format, Bytes payload) {
   if (format.essence == Essence::data)
     return wire::parse_anc(payload).value_or(wire::AncPayload{}).field == wire::AncField::second;
+  if (format.compressed())
+    return format.interlaced &&
+           wire::operations_of(format).read_payload(payload).value_or(wire::PayloadFacts{}).second_field;
   return format.interlaced && wire::row_headers_end(payload) != 0 &&
          wire::RowHeader(&payload[wire::kSequenceBytes]).second_field;
 }

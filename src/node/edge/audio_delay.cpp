@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "node/edge/times.h"
+
 namespace fabric::edge {
 
-constexpr Nanos kLongestPacket = 10ms;
-constexpr Nanos kHeardLate = 200ms;  // a node may hear of a setting after its frame
-
 AudioDelay::AudioDelay(Input& input, const Format& format)
-    : input_(input), line_(make_buffer(format, kMaxAudioDelay + 2 * kLongestPacket)) {}
+    : input_(input), line_(make_buffer(format, kMaxAudioDelay + 2 * kLongestSoundPacket)) {}
 
 bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out) {
   // Capture may be behind the oldest value that the registry still keeps.

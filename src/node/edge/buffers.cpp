@@ -3,6 +3,7 @@
 #include <cstring>
 #include <vector>
 
+#include "node/edge/coded_buffer.h"
 #include "node/edge/coverage.h"
 
 namespace fabric::edge {
@@ -81,6 +82,7 @@ class SampleBuffer final : public Buffer {
 
 std::unique_ptr<Buffer> make_buffer(const Format& format, Nanos span) {
   if (format.essence == Essence::audio) return std::make_unique<SampleBuffer>(format, span);
+  if (format.compressed()) return std::make_unique<CodedBuffer>(format, span);
   return format.essence == Essence::video ? make_picture_buffer(format, span)
                                           : make_data_buffer(format, span);
 }

@@ -8,6 +8,9 @@
 
 namespace fabric::edge {
 
+// Ticks count from the stream's phase, which may creep by two a frame before a slower leg fills a gap.
+inline constexpr std::int64_t kMostCrept = 64;
+
 class Buffer {
  public:
   enum class Stored : std::uint8_t { yes, repeated, malformed };

@@ -142,6 +142,9 @@ std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
 
 void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const {
   legs_.write_hand_over(out);
+  if (flow_.format.compressed()) {
+    for (const auto& [key, set] : coded().parameter_sets()) out.add_parameter_sets(set.data(), set.size());
+  }
   if (sender_check) {
     for (const Identity& sender : sender_check->known()) encode(sender, *out.add_admitted());
   }
@@ -195,6 +198,12 @@ bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
     std::vector<Identity> admitted;
     for (const pb::InputHandOver::Sender& sender : old.admitted()) admitted.push_back(decode(sender));
     sender_check->inherit(admitted);
+  }
+  if (flow_.format.compressed()) {
+    wire::ParameterSets sets;
+    for (const std::string& set : old.parameter_sets())
+      wire::operations_of(flow_.format).remember(wire::CodedFrame(set.begin(), set.end()), sets);
+    coded().inherit(sets);
   }
   // A stream that has stopped is left to start on any sender but one that is known to be wrong.
   const bool same_sender = (!old.has_place() && !old.unlike_legs()) || legs_.inherit(now, old);
@@ -345,8 +354,9 @@ void Packetizer::copy_rehearsed() {
   for (Frame& frame : frames_) {
     if (!frame.rehearsed) continue;
     const auto copy = std::make_shared<std::vector<std::uint8_t>>(frame.content.begin(), frame.content.end());
-    frame = {frame.number, *copy, copy};
+    frame = {frame.number, *copy, copy, frame.delay};
   }
+  cut_oldest();  // since its fragments point into its content
 }
 
 void RtpOutput::write_hand_over(pb::StreamHandOver& out) const {
@@ -363,34 +373,39 @@ bool RtpOutput::inherit(const pb::StreamHandOver& old) {
 
 }  // namespace edge
 
-bool Edges::has_threads() const {
-  return !paced_outputs_.empty() ||
-         std::ranges::any_of(flow_outputs_, [](const auto& each) { return each.second.paced() != nullptr; });
-}
-
 // A flow's sound and data are numbered by their time, and need nothing.
 void Edges::write_hand_over(PlantTime now, pb::HandOverState& out) const {
   inputs_.write_hand_over(now, out);
   for (const edge::RtpOutput& output : outputs_) output.write_hand_over(*out.add_streams());
+  for (const PacedOutput& each : paced_outputs_) {
+    const std::lock_guard held(*each.paced);
+    each.output.write_hand_over(*out.add_streams());
+  }
   for (const auto& [flow, output] : flow_outputs_) {
-    if (output.paced() == nullptr && output.pictures())
-      output.pictures()->write_hand_over((*out.mutable_flow_streams())[flow]);
+    const auto held = output.hold();
+    if (output.pictures()) output.pictures()->write_hand_over((*out.mutable_flow_streams())[flow]);
   }
 }
 
 void Edges::rehearse_sending(const pb::HandOverState& old) {
-  if (std::cmp_not_equal(old.streams_size(), outputs_.size())) return;
+  if (std::cmp_not_equal(old.streams_size(), outputs_.size() + paced_outputs_.size())) return;
   for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].cut_like(old.streams(static_cast<int>(i)));
 }
 
 bool Edges::take_up_sending(const pb::HandOverState& old) {
-  if (std::cmp_not_equal(old.streams_size(), outputs_.size())) return false;
+  if (std::cmp_not_equal(old.streams_size(), outputs_.size() + paced_outputs_.size())) return false;
   bool level = true;
   for (std::size_t i = 0; i < outputs_.size(); ++i) {
     level &= outputs_[i].inherit(old.streams(static_cast<int>(i)));
     due_[i] = {};  // so that it is asked again
   }
+  auto next = old.streams().begin() + std::ssize(outputs_);
+  for (PacedOutput& each : paced_outputs_) {
+    const std::lock_guard held(*each.paced);
+    level &= each.output.inherit(*next++);
+  }
   for (auto& [flow, output] : flow_outputs_) {
+    const auto held = output.hold();
     const auto stream = old.flow_streams().find(flow);
     if (stream != old.flow_streams().end() && output.pictures())
       level &= output.pictures()->inherit(stream->second);
@@ -400,6 +415,10 @@ bool Edges::take_up_sending(const pb::HandOverState& old) {
 
 void Edges::copy_rehearsed() {
   for (edge::RtpOutput& output : outputs_) output.copy_rehearsed();
+  for (PacedOutput& each : paced_outputs_) {
+    const std::lock_guard held(*each.paced);
+    each.output.copy_rehearsed();
+  }
 }
 
 }  // namespace fabric

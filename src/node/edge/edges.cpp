@@ -6,7 +6,7 @@
 namespace fabric {
 
 Edges::Edges(const Plant& plant, ProcessId self, Io& io)
-    : io_(io), address_(plant.processes[self].address), inputs_(plant, self, io, counts_) {
+    : io_(io), address_(plant.processes[self].address), inputs_(plant, self, io) {
   set_outputs(plant, self);
 }
 
@@ -24,6 +24,12 @@ void Edges::take_edition(const Plant& plant, ProcessId self) {
   std::erase_if(flow_outputs_, [&](const auto& each) { return plant.flows[each.first].removed; });
   for (auto& [flow, output] : flow_outputs_) output.take_edition(plant, flow);
   set_outputs(plant, self);
+  for (std::size_t i = 0; i < outputs_.size(); ++i)
+    outputs_[i].follow_offset(plant.destinations[levels_[i].destination]);
+  for (PacedOutput& each : paced_outputs_) {
+    const std::lock_guard held(*each.paced);
+    each.output.follow_offset(plant.destinations[each.level.destination]);
+  }
 }
 
 // Added destinations have higher ids than any before, so the order holds.
@@ -73,7 +79,14 @@ EdgeSocket Edges::sending_socket() {
 
 std::unique_ptr<edge::Paced> Edges::pace(const Format& format) {
   const std::optional<std::int64_t> rate = edge::dense_packet_rate(format);
-  return rate ? edge::Paced::open(io_, sending_socket(), *rate) : nullptr;
+  std::unique_ptr<edge::Paced> paced = rate ? edge::Paced::open(io_, sending_socket(), *rate) : nullptr;
+  if (paced) paced->halt(halted_);
+  return paced;
+}
+
+void Edges::halt_threads(bool halted) {
+  halted_ = halted;
+  for_each_paced([&](edge::Paced& paced) { paced.halt(halted); });
 }
 
 edge::Outbox& Edges::outbox() { return outbox_ ? *outbox_ : outbox_.emplace(io_, sending_socket()); }
@@ -111,6 +124,10 @@ void Edges::keep_time(LocalTime local, PlantTime now) {
 }
 
 void Edges::send(PlantTime now) {
+  // A successor can skip to the running node's next packet but not go back, and that node's thread may be
+  // late.
+  constexpr Nanos kRehearsalLag = 2ms;
+  if (halted_) for_each_paced([&](edge::Paced& paced) { paced.step_through(now - kRehearsalLag); });
   for (auto& [flow, output] : flow_outputs_) {
     if (output.paced() == nullptr) output.send(now);
   }
@@ -149,21 +166,7 @@ Protection Edges::legs_sent(DestinationId destination) const {
 }
 
 void Edges::count(const CounterSink& sink) const {
-  sink("edge_packets_received", counts_.received);
-  sink("edge_packets_malformed", counts_.malformed);
-  sink("edge_packets_wrong_type", counts_.wrong_type);
-  sink("edge_packets_stray", counts_.stray);
-  sink("edge_packets_filtered", counts_.filtered);
-  sink("edge_packets_repeated", counts_.repeated);
-  sink("edge_packets_late", counts_.late);
-  sink("edge_packets_early", counts_.early);
-  sink("edge_leg1_packets_lost", counts_.lost[0]);
-  sink("edge_leg2_packets_lost", counts_.lost[1]);
-  sink("edge_reports_received", counts_.reports);
-  sink("edge_reports_ignored", counts_.reports_ignored);
-  sink("edge_stream_jumps", counts_.jumps);
-  sink("edge_stream_starts", counts_.starts);
-  sink("edge_stream_slips", counts_.slips);
+  inputs_.count(sink);
   edge::Counts all = counts_;
   for_each_paced([&](edge::Paced& paced) {
     const std::lock_guard held(paced);

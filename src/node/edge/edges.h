@@ -46,9 +46,9 @@ class Edges {
 
   void count(const CounterSink& sink) const;
 
-  // For a hand-over. Outputs with threads of their own cannot take part. The last returns whether every
-  // output has come to the old process's next packet.
-  bool has_threads() const;
+  // For a hand-over. While outputs' threads are halted, send() does their work. The last returns whether
+  // every output has come to the old process's next packet.
+  void halt_threads(bool halted);
   void write_hand_over(PlantTime now, pb::HandOverState& out) const;
   void rehearse_sending(const pb::HandOverState& old);
   bool take_up_sending(const pb::HandOverState& old);
@@ -85,6 +85,7 @@ class Edges {
   std::map<FlowId, edge::FlowOutput> flow_outputs_;
   std::list<PacedOutput> paced_outputs_;
   std::optional<DestinationId> last_set_;
+  bool halted_ = false;
 
   // In the order of their destinations. The rest is kept apart, so that a wake-up touches only those that
   // send.

@@ -24,6 +24,10 @@ class FlowOutput final : public Tap {
 
   Paced* paced() const { return paced_.get(); }
 
+  // Keeps its thread away from the next two.
+  std::unique_lock<Paced> hold() const {
+    return paced_ ? std::unique_lock(*paced_) : std::unique_lock<Paced>();
+  }
   const std::optional<Packetizer>& pictures() const { return packets_; }
   std::optional<Packetizer>& pictures() { return packets_; }
 
@@ -39,9 +43,6 @@ class FlowOutput final : public Tap {
  private:
   using Picture = std::vector<std::uint8_t>;
 
-  std::unique_lock<Paced> hold() const {
-    return paced_ ? std::unique_lock(*paced_) : std::unique_lock<Paced>();
-  }
   const Legs* legs_at(PlantTime captured) const;
   void send_plain(const Legs& legs, const wire::RtpHeader& header, Bytes payload);
   void send_frame(std::optional<PlantTime> now);

@@ -79,7 +79,10 @@ ForeignStream::Event ForeignStream::take_own(Piece piece, std::size_t leg) {
   if (!stray && fit == StepBridge::Fit::fits) return follow(piece, leg);
   if (const auto event = stray ? take_stray(*stray, piece, leg) : std::nullopt) return *event;
   ++counts_.stray;
-  if (stray || fit != StepBridge::Fit::belied) steps_.hold(piece);
+  // The next picture may be beginning after one that its sender did not mark.
+  const bool opens_picture =
+      flow_.format.compressed() && piece.place.along == 0 && piece.jump == 0 && !piece.ends_field;
+  if (stray || fit != StepBridge::Fit::belied || opens_picture) steps_.hold(piece);
   return Event::none;
 }
 

@@ -4,12 +4,10 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/time/utc.h"
+#include "node/edge/times.h"
 
 namespace fabric::edge {
 namespace {
-
-// Long enough that a sender's stall and catching up do not look like drift.
-constexpr Nanos kWindow = 500ms;
 
 PlantTime first_frame(const ForeignStream& stream) { return stream.origin() + stream.phase(); }
 
@@ -108,7 +106,7 @@ bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t
   const bool is_due = std::exchange(has_newcomer_, false) || crept || event != ForeignStream::Event::none ||
                       stream.active(arrived) != was_active || doubts() != doubted;
   if (is_due) align(arrived, started ? &stream : nullptr);
-  if (abs(arrived - window_began_) < kWindow) return is_due;
+  if (abs(arrived - window_began_) < kDriftWindow) return is_due;
   window_began_ = arrived;
   if (started) return true;
   for (const Member& each : members_) each.stream->close_window(arrived);
@@ -181,13 +179,13 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
   }
   // What the buffers hold from before a step was in step where it lay, unless that only undoes a creep.
   const bool undoes_creep =
-      now - leader.disturbed() >= kWindow && abs(target - stream.origin()) < kTwoSamples;
-  const bool stepped = !undoes_creep && now - std::max(leader.disturbed(), stream.disturbed()) < kWindow;
+      now - leader.disturbed() >= kDriftWindow && abs(target - stream.origin()) < kTwoSamples;
+  const bool stepped = !undoes_creep && now - std::max(leader.disturbed(), stream.disturbed()) < kDriftWindow;
   const bool stays = stream.unplayed(now) ? abs(target - stream.origin()) <= 2us : stream.is_near(target);
   const Nanos sample = (target > stream.origin() ? 1 : -1) * kOneSample;
   const bool has_crept = !stream.unplayed(now) && stream.is_near(target - sample);
   const PlantTime origin = has_crept ? stream.origin_moved_by(sample / kOneSample) : target;
-  if (!stays && stream.move_to(now, origin, stepped ? flow.input_buffer : 0ns)) ++counts_.slips;
+  if (!stays && stream.move_to(now, origin, stepped ? flow.input_buffer : 0ns)) stream.count_slip();
   stream.set_due_origin(target);
 }
 
@@ -240,7 +238,7 @@ void ForeignSource::follow_drift(PlantTime now, const ForeignStream& leader,
     const bool seamless = stream->flow().format.essence == Essence::video && std::abs(frames) == 1;
     stream->move_to(now, stream->origin() + move, seamless ? -frame : 0ns);
   }
-  ++counts_.slips;
+  streams.front()->count_slip();
 }
 
 }  // namespace fabric::edge

@@ -18,8 +18,6 @@ enum class Standing : std::uint8_t {
 // nothing is resampled and lip sync is kept.
 class ForeignSource {
  public:
-  explicit ForeignSource(Counts& counts) : counts_(counts) {}
-
   void add(ForeignStream& stream, bool leads = false);  // in the order of the source's levels
   void remove(const ForeignStream& stream);
 
@@ -69,7 +67,6 @@ class ForeignSource {
   void follow_drift(PlantTime now);
   void follow_drift(PlantTime now, const ForeignStream& leader, std::span<ForeignStream* const> streams);
 
-  Counts& counts_;
   std::vector<Member> members_;
   PlantTime window_began_;
   bool has_newcomer_ = false;

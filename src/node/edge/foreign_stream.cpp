@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "plant/coded.h"
+
 namespace fabric::edge {
 
 ForeignStream::ForeignStream(const Flow& flow, Counts& counts, bool beside_fields)
@@ -25,6 +27,10 @@ void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   if (resized)
     buffer_ = make_buffer(flow.format, flow.lag + flow.input_buffer + headroom(flow_) + 2 * frame());
   buffer_->clear();
+  if (flow.format.compressed()) {
+    const auto stated = flow.colour.coding.find("sprop-parameter-sets");
+    coded().assume(parse_parameter_sets(stated != flow.colour.coding.end() ? stated->second : ""));
+  }
   placement_ = Placement(flow);
   read_by_ = {};
   running_ = false;
@@ -205,6 +211,34 @@ std::optional<std::int64_t> ForeignStream::index_of(FrameNumber frame) const {
   const Rate rate = flow_.format.rate;
   const std::optional<PlantTime> start = placement_.start_at(frame_start(frame, rate));
   return start && !held_back_ ? std::optional(frame - frame_at(*start + wait(), rate)) : std::nullopt;
+}
+
+std::size_t ForeignStream::picture(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) {
+  const std::optional<std::int64_t> index = index_of(frame);
+  if (!index || survey_.is_dependent()) return 0;
+  const std::size_t size = buffer_->fetch(*index, out);
+  if (size == 0 && flow_.format.compressed()) note_refused_frame(*index);
+  return size;
+}
+
+void ForeignStream::note_refused_frame(std::int64_t index) {
+  using enum wire::FrameFault;
+  const wire::FrameVerdict& verdict = coded().verdict();
+  if (verdict.fault == none) return;
+  ++(verdict.fault == oversized ? counts_.frames_oversized : counts_.frames_malformed);
+  if (verdict.fault == oversized) {
+    const Rate rate = flow_.format.rate;
+    troubles_.note_most(last_arrival_, InputFault::oversized_frame,
+                        scale_ceil(8 * coded().bytes_sent(index), rate.num, rate.den * 1'000'000));
+  } else if (verdict.fault == other_picture) {
+    troubles_.note(last_arrival_,
+                   verdict.other_sampling ? InputFault::wrong_sampling : InputFault::wrong_picture,
+                   SentPicture{verdict.width, verdict.height, verdict.depth, verdict.interlaced}.packed());
+  } else {
+    troubles_.note(last_arrival_, verdict.fault == dependent           ? InputFault::not_intra
+                                  : verdict.fault == no_parameter_sets ? InputFault::no_parameter_sets
+                                                                       : InputFault::malformed_frame);
+  }
 }
 
 std::size_t ForeignStream::data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) {

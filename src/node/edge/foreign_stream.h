@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/media/input.h"
-#include "node/edge/buffers.h"
+#include "node/edge/coded_buffer.h"
 #include "node/edge/legs.h"
 #include "node/edge/placement.h"
 #include "node/edge/reported_clock.h"
@@ -38,12 +38,10 @@ class ForeignStream final : public Input {
   Event on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes, EdgePeer from);
   void on_rtcp(PlantTime arrived, std::size_t leg_index, Bytes bytes);
 
-  bool picture(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override {
-    return data(frame, {}, out) > 0;
-  }
+  std::size_t picture(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override;
   bool samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) override;
   std::size_t data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override;
-  bool lends_pictures() const override { return true; }
+  bool lends_pictures() const override { return !flow_.format.compressed(); }
   std::shared_ptr<const std::uint8_t> lend_picture(FrameNumber frame) override;
   bool assumed() const override;
   Cohort cohort(PlantTime captured) const override;
@@ -52,6 +50,7 @@ class ForeignStream final : public Input {
   }
   bool unprotected(PlantTime now) const override { return legs_.unprotected(now); }
   InputTrouble trouble(PlantTime now) const;
+  void count_slip() { ++counts_.slips; }
 
   std::optional<SenderCheck> sender_check;  // for a source that takes a registered sender
   bool is_open_spare = false;               // so it is moved to suit what it is played with
@@ -120,7 +119,6 @@ class ForeignStream final : public Input {
   void confirm_step() { steps_.confirm_step(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 
-  const Legs& legs() const { return legs_; }
   void note_filtered(PlantTime now, std::uint32_t host);  // a packet from a sender that no leg states
 
   // For a hand-over. The second returns whether it had the old process's place already.
@@ -144,6 +142,8 @@ class ForeignStream final : public Input {
   void note_phase(const Piece& piece, std::int64_t crept);
   void note_step(PlantTime now);
   void take_report();
+  void note_refused_frame(std::int64_t index);
+  CodedBuffer& coded() const { return static_cast<CodedBuffer&>(*buffer_); }  // of a compressed picture
 
   std::optional<std::int64_t> index_of(FrameNumber frame) const;  // in the buffer
   std::int64_t place_of(std::int64_t ticks) const;

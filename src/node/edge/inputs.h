@@ -4,6 +4,7 @@
 #include <boost/container/flat_map.hpp>
 #include <map>
 
+#include "base/io/counters.h"
 #include "base/io/io.h"
 #include "node/edge/foreign_source.h"
 
@@ -16,7 +17,7 @@ namespace fabric::edge {
 class Inputs {
  public:
   // Opens the ports that the plant file names. In a first edition it throws if one cannot be had.
-  Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts);
+  Inputs(const Plant& plant, ProcessId self, Io& io);
 
   // An added flow whose port cannot be had is absent until it can, since the node has others to go on with. A
   // flow whose address, payload type or input buffer has changed starts again.
@@ -41,8 +42,9 @@ class Inputs {
   Strangers strangers() const;
   bool take_news_of_strangers() { return std::exchange(has_new_stranger_, false); }
   void note_verdict(FlowId flow, const Identity& sender, PortVerdict verdict);
-  void set_stream(FlowId flow, StreamTag stream);  // which device the senders that it admits are taken for
-  Admissions admissions(FlowId flow) const;        // of an open spare: the sender of each leg
+  // Which device the senders that it admits are taken for. See SenderCheck for `doubted`.
+  void set_stream(FlowId flow, StreamTag stream, bool doubted);
+  Admissions admissions(FlowId flow) const;  // of an open spare: the sender of each leg
   void recall(FlowId flow, Admissions admissions);
 
   // The id of a spare's sender, or nothing. With one, it hears neither the plant's own senders, nor what was
@@ -58,6 +60,9 @@ class Inputs {
   // To be called before each capture. Audio that has samples in hand is left in its socket until they run
   // out, so that one call reads many packets. It is read in time for any packet that came in time.
   void read_due(PlantTime now);
+
+  void count(const CounterSink& sink) const;
+  void count_flows(const EachCounterSink& sink) const;
 
   // For a hand-over. The second returns a flow that did not yet have the old process's place, if any.
   void write_hand_over(PlantTime now, pb::HandOverState& out) const;
@@ -134,7 +139,7 @@ class Inputs {
   void review_cohorts(PlantTime now, const Foreign& heard);
 
   Io& io_;
-  Counts& counts_;
+  std::map<FlowId, Counts> counts_;  // of removed flows too, so that no total falls
   std::map<SourceId, ForeignSource> sources_;
   std::map<FlowId, ForeignSource> pairings_;  // by the spare that leads
   std::map<FlowId, Foreign> flows_;

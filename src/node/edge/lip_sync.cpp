@@ -3,23 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "node/edge/times.h"
+
 namespace fabric::edge {
 namespace {
-
-constexpr Nanos kNearPlantTime = 45s;  // so UTC will do
-
-// Streams that are further apart than this, by their own account, are from unrelated clocks. Nearer ones that
-// the buffers cannot hold are marked. Random timestamps pass for the plant's once in five million starts.
-constexpr Nanos kMostApartByEpoch = 10s;
-constexpr Nanos kMostApartByReports = 2s;
-constexpr Nanos kMostApartByCommonEpoch = 2s;  // random ones pass for that once in 1,500
 
 // The 90 kHz and 48 kHz timestamps of one clock differ by a multiple of this, however often they have
 // wrapped.
 constexpr Nanos kCommonWrap{scale_floor(std::int64_t{1} << 32, kNanosPerSecond, 720'000)};
 
-constexpr Nanos kTogether = 1s;        // steps this close in two streams are one step of their sender's clock
-constexpr Nanos kSudden = 5ms;         // in a window, no clock drifts so far
 constexpr Nanos kReportAhead = 500ms;  // of the first packets with the timestamps that it shows
 
 Nanos from_plant_time(const ForeignStream& stream) {
@@ -47,7 +39,7 @@ bool wait_alike(const Flow& flow, const Flow& other) {
 bool have_stepped_together(const ForeignStream& stream, const ForeignStream& other) {
   const std::optional<Step>& own = stream.last_step();
   const std::optional<Step>& others = other.last_step();
-  return own && others && abs(own->at - others->at) <= kTogether;
+  return own && others && abs(own->at - others->at) <= kStepsTogether;
 }
 
 bool can_judge_jumps(PlantTime now, const ForeignStream& stream, const ForeignStream& other) {
@@ -152,8 +144,8 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
   // Two clocks never come back together, so what parted them was a queue.
   if (two_clocks_) {
     const Evidence one_clock = LipSync().best_evidence(stream, leader);
-    two_clocks_ =
-        one_clock.basis == Basis::arrival || abs(parted(stream, leader, one_clock.origin) - usual_) > kSudden;
+    two_clocks_ = one_clock.basis == Basis::arrival ||
+                  abs(parted(stream, leader, one_clock.origin) - usual_) > kSuddenShift;
   }
   const Evidence best = best_evidence(stream, leader);
   if (anew) {
@@ -194,7 +186,7 @@ PlantTime LipSync::despite_steps(const ForeignStream& stream, const ForeignStrea
   Nanos off = calm_->overruled;
   Nanos benefit{0};
   const Nanos since = stepped(stream, calm_->own) - stepped(leader, calm_->leaders);
-  if (!own_start && !leaders_start && misfit(off + since) + kSudden < misfit(off)) off += since;
+  if (!own_start && !leaders_start && misfit(off + since) + kSuddenShift < misfit(off)) off += since;
   if (own_start || leaders_start) {
     off += since;
     // A first packet may be from anywhere in its picture. In doubt, a step ends with the stream that made it.
@@ -210,8 +202,8 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
                           PlantTime here, const Evidence& best) {
   const PlantTime before = here;
   const Nanos frame = frame_period(stream.flow().format.rate);
-  const bool together = abs(stream.disturbed() - leader.disturbed()) < kTogether;
-  const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kTogether;
+  const bool together = abs(stream.disturbed() - leader.disturbed()) < kStepsTogether;
+  const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kStepsTogether;
   here -= leader.phase() - std::exchange(leader_phase_, leader.phase());
   here += share_step(stream, leader) + share_creep(stream, leader);
 
@@ -325,11 +317,11 @@ bool LipSync::reports_insist(PlantTime now, const ForeignStream& stream, const F
 // due.
 Nanos LipSync::drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
                      PlantTime here) {
-  const bool young = now - std::max(stream.started(), leader.started()) < 3 * kTogether / 2;
+  const bool young = now - std::max(stream.started(), leader.started()) < 3 * kStepsTogether / 2;
   if (young && basis_ != Basis::arrival) usual_ = parted(stream, leader, here);
   const Nanos apart = parted(stream, leader, here) - usual_;
   const Nanos change = apart - std::exchange(parted_, apart);
-  if (abs(change) > kSudden && !young) sudden_ += change;
+  if (abs(change) > kSuddenShift && !young) sudden_ += change;
   sudden_ = std::clamp(sudden_, std::min(apart, 0ns), std::max(apart, 0ns));
   const Nanos slow = apart - sudden_;
   if (abs(slow) <= stream.flow().input_buffer / 2 + frame_period(stream.flow().format.rate)) return 0ns;

@@ -32,12 +32,31 @@ class Paced {
   void unlock() { metronome_->unlock(); }
   void set_time(LocalTime local, PlantTime plant) { metronome_->set_time(local, plant); }
 
+  // For a hand-over. Once this has returned, the thread sends nothing until it is let go.
+  void halt(bool halted) {
+    const std::lock_guard held(*this);
+    halted_ = halted;
+  }
+
+  // Meanwhile, takes the steps that a punctual thread would have taken.
+  void step_through(PlantTime until) {
+    constexpr Nanos kLongestGap = 100ms;  // a longer one is a step of the clock
+    const std::lock_guard held(*this);
+    for (PlantTime time = std::clamp(std::exchange(stepped_to_, until), until - kLongestGap, until);
+         time <= until;) {
+      const PlantTime next = poll_(time);
+      outbox_.send();
+      left_by_(time);
+      time = std::max(next, time + 1us);
+    }
+  }
+
   Outbox& outbox() { return outbox_; }
   Counts& counts() { return counts_; }
 
  private:
   PlantTime step(PlantTime now) {
-    if (!poll_) return PlantTime::max();
+    if (!poll_ || halted_) return PlantTime::max();
     const PlantTime next = poll_(now);
     outbox_.send();
     left_by_(metronome_->now());
@@ -48,6 +67,8 @@ class Paced {
   Counts counts_;
   Metronome::Step poll_;
   std::function<void(PlantTime)> left_by_;
+  bool halted_ = false;
+  PlantTime stepped_to_;
   std::unique_ptr<Metronome> metronome_;
 };
 

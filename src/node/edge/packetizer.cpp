@@ -13,6 +13,7 @@ namespace {
 // ST 2110-20 allows three row headers in a packet, so a packet holds two rows' worth at most. Rows that take
 // several packets are cut evenly if they can be, since only packets of one size can leave in one call.
 std::size_t picture_packets(const Format& format) {
+  if (format.compressed()) return wire::most_fragments(format);
   const std::size_t stated = packets_per_frame(format);
   const std::size_t fields = format.interlaced ? 2 : 1;
   if (stated <= format.height) return std::max(stated, (format.height / fields + 1) / 2 * fields);
@@ -69,10 +70,12 @@ Packetizer::Packetizer(const Format& format, Nanos delay, const RtpNumbering& nu
     : format_(format),
       delay_(delay),
       header_{.payload_type = numbering.payload_type, .ssrc = numbering.ssrc},
-      counts_gaps_(numbering.counts_gaps),
+      counts_gaps_(numbering.counts_gaps && !format.compressed()),
       second_line_(second_line) {
-  if (format.essence == Essence::video) packer_.emplace(format, picture_packets(format));
-  if (packer_) pacer_.emplace(format.rate, packer_->packet_count());
+  if (format.essence == Essence::video) {
+    if (!format.compressed()) packer_.emplace(format, picture_packets(format));
+    pacer_.emplace(format.rate, parts());
+  }
   if (format.essence == Essence::audio) carried_.reserve(packet_bytes(format));
 }
 
@@ -82,6 +85,7 @@ Nanos Packetizer::spacing() const {
 }
 
 std::size_t Packetizer::parts() const {
+  if (format_.compressed()) return picture_packets(format_);
   return packer_ ? packer_->packet_count() : second_line_ != 0 ? 2 : 1;
 }
 
@@ -100,15 +104,22 @@ bool Packetizer::may_leave(PlantTime now, Counts& counts) {
 }
 
 void Packetizer::add(FrameNumber frame, Content content) {
-  frames_.push_back({frame, content.bytes, std::move(content.hold)});
+  frames_.push_back({frame, content.bytes, std::move(content.hold), delay_});
   if (frames_.size() > 1) return;
   begin_frame();
   find_next();
 }
 
+void Packetizer::cut_oldest() {
+  fragments_.clear();
+  if (!frames_.empty() && format_.compressed())
+    wire::operations_of(format_).cut(format_, oldest(), frames_.front().content, fragments_);
+}
+
 // After frames that a stalled node has skipped, the samples before them fill no packet.
 void Packetizer::begin_frame() {
   part_ = 0;
+  cut_oldest();
   if (frames_.empty() || format_.essence != Essence::audio) return;
   const SampleNumber first = first_sample(frames_.front().number, format_.rate);
   if (next_sample_ + static_cast<std::int64_t>(carried_.size() / format_.instant_bytes()) == first) return;
@@ -118,12 +129,12 @@ void Packetizer::begin_frame() {
 
 void Packetizer::find_next() {
   const bool audio = format_.essence == Essence::audio;
-  const std::size_t parts = this->parts();
   while (!frames_.empty()) {
-    const auto& [number, content, hold, rehearsed] = frames_.front();
+    const std::size_t parts = format_.compressed() ? fragments_.size() : this->parts();
+    const auto& [number, content, hold, delay, rehearsed] = frames_.front();
     if (audio ? carried_.size() + content.size() >= packet_bytes(format_) : part_ < parts) {
-      due_ = audio ? sample_time(next_sample_) + delay_
-                   : frame_start(number + 1, format_.rate) + (delay_ - frame_period(format_.rate)) +
+      due_ = audio ? sample_time(next_sample_) + delay
+                   : frame_start(number + 1, format_.rate) + (delay - frame_period(format_.rate)) +
                          Nanos{scale_floor(frame_period(format_.rate).count(), part_, parts)};
       return;
     }
@@ -155,6 +166,7 @@ std::size_t Packetizer::pack(std::uint8_t* out) {
   if (!std::exchange(numbered_, true) || counts_gaps_) sequence_ = number_by_time();
   std::uint8_t* payload = out + wire::kRtpHeaderBytes;
   const std::size_t size = packer_                             ? pack_picture(*packer_, payload)
+                           : format_.compressed()              ? pack_fragment(payload)
                            : format_.essence == Essence::audio ? pack_samples(payload)
                                                                : pack_data(payload);
   header_.sequence = sequence_++;
@@ -165,10 +177,20 @@ std::size_t Packetizer::pack(std::uint8_t* out) {
 }
 
 std::size_t Packetizer::pack_picture(const wire::VideoPacker& packer, std::uint8_t* out) {
-  const auto& [number, picture, hold, rehearsed] = frames_.front();
+  const auto& [number, picture, hold, delay, rehearsed] = frames_.front();
   header_.timestamp = frame_ticks(number, format_.rate).value + (segmented_ ? 0 : packer.tick_offset(part_));
   header_.marker = packer.ends_field(part_);
   return packer.pack(part_, picture, sequence_, out);
+}
+
+std::size_t Packetizer::pack_fragment(std::uint8_t* out) {
+  const wire::Fragment& fragment = fragments_[part_];
+  header_.timestamp = frame_ticks(oldest(), format_.rate).value;
+  if (fragment.second_field && !segmented_)
+    header_.timestamp += frame_ticks(FrameNumber{1}, format_.rate).value / 2;
+  header_.marker = fragment.ends_field;
+  copy_short(std::copy_n(fragment.header.begin(), fragment.header_bytes, out), fragment.body);
+  return fragment.header_bytes + fragment.body.size();
 }
 
 std::size_t Packetizer::pack_samples(std::uint8_t* out) {
@@ -184,7 +206,7 @@ std::size_t Packetizer::pack_samples(std::uint8_t* out) {
 
 // ST 2110-40 wants a packet for every frame or field, even an empty one.
 std::size_t Packetizer::pack_data(std::uint8_t* out) {
-  const auto& [number, payload, hold, rehearsed] = frames_.front();
+  const auto& [number, payload, hold, delay, rehearsed] = frames_.front();
   header_.timestamp = frame_ticks(number, format_.rate).value;
   header_.marker = true;
   std::size_t size = std::max(payload.size(), wire::kAncHeaderBytes);

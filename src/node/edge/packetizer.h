@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/wire/anc.h"
+#include "base/wire/codec.h"
 #include "base/wire/rtp.h"
 #include "base/wire/video.h"
 #include "node/edge/counts.h"
@@ -51,7 +52,8 @@ struct RtpNumbering {
   std::uint32_t ssrc = 0;
 
   // The first packet's number is the count of those that there would have been since the epoch, so a restart
-  // looks like loss. So does any frame that is left out, with this.
+  // looks like loss. So does any frame that is left out, with this, unless frames vary in their count of
+  // packets.
   bool counts_gaps = false;
 };
 
@@ -64,7 +66,8 @@ class Packetizer {
 
   std::uint32_t ssrc() const { return header_.ssrc; }
   Nanos delay() const { return delay_; }
-  Nanos spacing() const;  // of its packets
+  void set_delay(Nanos delay) { delay_ = delay; }  // of the frames that are added from now on
+  Nanos spacing() const;                           // of its packets
   void set_segmented(bool segmented) {
     segmented_ = segmented;
   }  // both fields then have the frame's timestamp
@@ -96,14 +99,17 @@ class Packetizer {
     FrameNumber number;
     Bytes content;  // for audio, what is left of it
     BufferHold hold;
+    Nanos delay;
     bool rehearsed = false;
   };
 
   std::size_t pack_picture(const wire::VideoPacker& packer, std::uint8_t* out);
+  std::size_t pack_fragment(std::uint8_t* out);
   std::size_t pack_samples(std::uint8_t* out);
   std::size_t pack_data(std::uint8_t* out);
-  std::size_t parts() const;             // of a picture, or a frame of data
+  std::size_t parts() const;             // of a picture, or a frame of data; of the largest, if compressed
   std::uint32_t number_by_time() const;  // of the next packet
+  void cut_oldest();
   void begin_frame();
   void find_next();
 
@@ -119,6 +125,7 @@ class Packetizer {
   PlantTime due_ = PlantTime::max();
 
   std::optional<wire::VideoPacker> packer_;
+  std::vector<wire::Fragment> fragments_;  // of the oldest frame, if compressed
   std::optional<Pacer> pacer_;
   std::size_t part_ = 0;  // the oldest picture's next packet
 

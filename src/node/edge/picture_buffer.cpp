@@ -71,9 +71,6 @@ class PictureBuffer final : public Buffer {
  private:
   using Memory = std::shared_ptr<Table<std::uint8_t>>;
 
-  // Ticks count from the stream's phase, which may creep by two a frame before a slower leg fills a gap.
-  static constexpr std::int64_t kMostCrept = 64;
-
   struct Picture {
     std::optional<std::int64_t> index;
     Memory bytes;

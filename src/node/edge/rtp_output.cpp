@@ -3,11 +3,10 @@
 #include <algorithm>
 
 #include "node/edge/rtcp.h"
+#include "node/edge/times.h"
 
 namespace fabric::edge {
 namespace {
-
-constexpr Nanos kReportPeriod = 1s;
 
 // A call costs the kernel three times what one more packet in it does. AES67 lets a sender be 17 ms or 17
 // packet times late, whichever is less, and ST 2110-21 lets a wide sender bunch 16 packets. The usual turn
@@ -17,9 +16,6 @@ constexpr std::int64_t kUsualTurn = 12;
 
 // A wake-up costs as much as ten calls, so outputs share one until it has this many packets to send.
 constexpr std::int64_t kPacketsInAWakeUp = 400;
-
-// Packets closer together than this are not each worth a wake-up, even on a node with one output.
-constexpr Nanos kShortestTurn = 100us;
 
 }  // namespace
 
@@ -35,7 +31,10 @@ RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::st
       dice_(packets_.ssrc()),
       counts_(counts),
       essence_(level.format.essence),
-      cname_(std::move(cname)) {}
+      cname_(std::move(cname)),
+      rate_(destination.rate),
+      beyond_offset_(packets_.delay() - destination.link_offset),
+      offset_changes_(destination.offset_changes) {}
 
 void RtpOutput::take_turns(std::int64_t place, std::int64_t outputs) {
   const std::int64_t needed = scale_ceil(outputs, 1, kCallsEachMillisecond);
@@ -68,6 +67,10 @@ PlantTime RtpOutput::write(FrameNumber frame, Content content) {
     if (Pacer* pacer = packets_.pacer()) pacer->start_again();
   }
   for (; packets_.full(); ++counts_.unpaced) send_next();  // only while the node catches up after a stall
+  if (!offset_changes_.empty()) {
+    const OutputTimes times{rate_, offset_changes_.back().after, offset_changes_};
+    packets_.set_delay(times.offset_of(frame) + beyond_offset_);
+  }
   packets_.add(frame, std::move(content));
   return next_turn();
 }
@@ -96,9 +99,9 @@ void RtpOutput::send_report(PlantTime now) {
   send_beside(to_);
   if (second_) send_beside(*second_);
   // RFC 3550, 6.3.1: at random, or every output of a plant would go on reporting at the same moment.
-  next_report_ =
-      now + kReportPeriod / 2 +
-      kReportPeriod * static_cast<std::int64_t>(dice_()) / static_cast<std::int64_t>(std::minstd_rand::max());
+  next_report_ = now + kSenderReportPeriod / 2 +
+                 kSenderReportPeriod * static_cast<std::int64_t>(dice_()) /
+                     static_cast<std::int64_t>(std::minstd_rand::max());
 }
 
 PlantTime RtpOutput::poll(PlantTime now) {

@@ -15,6 +15,8 @@ class RtpOutput {
   RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox,
             std::uint32_t ssrc, Counts& counts);
 
+  void follow_offset(const Destination& destination) { offset_changes_ = destination.offset_changes; }
+
   // Holds packets for a turn, so that several leave in one call. The more outputs, the longer the turn.
   void take_turns(std::int64_t place, std::int64_t outputs);
 
@@ -54,6 +56,9 @@ class RtpOutput {
   Counts& counts_;
   Essence essence_;
   std::string cname_;
+  Rate rate_;
+  Nanos beyond_offset_;  // the rest of its delay
+  SharedList<OffsetChange> offset_changes_;
 };
 
 }  // namespace fabric::edge

@@ -28,7 +28,7 @@ bool SenderCheck::admits(PlantTime now, const Identity& sender) {
     has_news_ = true;
     return false;
   }
-  if (stranger->refused || is_anothers(sender) ||
+  if (stranger->refused || is_anothers(sender) || is_in_doubt(sender) ||
       abs(now - stranger->since) < (stranger->awaits_sdp ? kLongestFetch : kLongestLookUp))
     return false;
   const std::vector<Identity> own = heard_as_own();
@@ -62,8 +62,9 @@ bool SenderCheck::note_verdict(const Identity& sender, PortVerdict verdict) {
   const bool was_playing = std::erase(known_, sender) != 0;
   // A rival's registration does not mute the sender that played before the node restarted.
   const std::vector<Identity> own = heard_as_own();
-  const bool is_admitted = verdict == PortVerdict::own || std::ranges::count(own, sender) != 0 ||
-                           (verdict == PortVerdict::unclaimed && own.empty() && !is_anothers(sender));
+  const bool is_admitted =
+      verdict == PortVerdict::own || std::ranges::count(own, sender) != 0 ||
+      (verdict == PortVerdict::unclaimed && own.empty() && !is_anothers(sender) && !is_in_doubt(sender));
   if (is_admitted) strangers_.erase(stranger);
   const bool plays = is_admitted || (was_playing && verdict != PortVerdict::contested);
   if (plays) keep(known_, sender);
@@ -91,6 +92,11 @@ bool SenderCheck::is_anothers(const Identity& sender) const {
   return std::ranges::any_of(former_, [&](const Admission& each) {
     return each.sender == sender && is_other_stream(stream_, each.stream);
   });
+}
+
+// Until a sender plays, neither its host nor its being first shows that it is a doubted stream's.
+bool SenderCheck::is_in_doubt(const Identity& sender) const {
+  return doubted_ && known_.empty() && std::ranges::count(former_, Admission{sender, stream_}) == 0;
 }
 
 std::vector<Identity> SenderCheck::known() const {

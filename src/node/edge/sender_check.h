@@ -40,7 +40,9 @@ class SenderCheck {
   // When the input is bound afresh. A sender that it admitted for one device is not the first of another:
   // a restore can bring back an earlier device on the same port, and empties the registry that would tell.
   void start_again();
-  void set_stream(StreamTag stream) { stream_ = stream; }
+
+  // A stream is `doubted` after a restore or forced recovery. Being the first to be heard then shows nothing.
+  void set_stream(StreamTag stream, bool doubted) { stream_ = stream, doubted_ = doubted; }
 
   // So that the same holds in the node's next run.
   Admissions admissions() const;
@@ -59,9 +61,11 @@ class SenderCheck {
   };
 
   bool is_anothers(const Identity& sender) const;
+  bool is_in_doubt(const Identity& sender) const;
   std::vector<Identity> heard_as_own() const;
 
   StreamTag stream_ = kUntagged;
+  bool doubted_ = false;
   std::vector<Identity> known_;  // oldest first, as below
   std::vector<Stranger> strangers_;
   Admissions former_;

@@ -9,6 +9,13 @@ constexpr int kSureOfSize = 32;  // packets
 
 // The packets of a frame share a timestamp, and some senders' packets of sound differ in size.
 bool Sequence::accounts_for(const Place& place) const {
+  if (most_packets_ != 0) {  // each frame has a packet at least, and may have twice as many of half the size
+    const double frames =
+        static_cast<double>(place.next - newest_.value_or(place).next) / static_cast<double>(frame_ticks_);
+    const double packets =
+        frames == 0 ? std::abs(lead(place.sequence)) : std::copysign(1, frames) * lead(place.sequence);
+    return packets > std::abs(frames) - 0.5 && packets <= (std::abs(frames) + 1) * 2 * most_packets_;
+  }
   const double expected =
       static_cast<double>(place.ticks - newest_.value_or(place).ticks) * packets_per_tick_;
   const double tolerance = (uneven_ ? 2 + std::abs(expected) / 2 : 0.5 + std::abs(expected) / 8) +

@@ -21,8 +21,10 @@ class Sequence {
  public:
   Sequence() = default;
 
-  // `frame_ticks` is 0 for sound. Data is uneven: its frames have any number of packets.
-  Sequence(std::int64_t frame_ticks, bool uneven) : frame_ticks_(frame_ticks), uneven_(uneven) {}
+  // `frame_ticks` is 0 for sound. Data is uneven: its frames have any number of packets. So is a compressed
+  // picture, which may go from a few to its `most_packets` at a change of scene.
+  Sequence(std::int64_t frame_ticks, bool uneven, std::size_t most_packets)
+      : frame_ticks_(frame_ticks), most_packets_(static_cast<double>(most_packets)), uneven_(uneven) {}
 
   // How far a packet's timestamp is from where the leg had got to. It is 0 where the sequence number accounts
   // for that, as after loss, reordering or a repeat.
@@ -56,6 +58,7 @@ class Sequence {
   void count_picture(const Place& place, std::int64_t number);
 
   std::int64_t frame_ticks_ = 0;
+  double most_packets_ = 0;
   std::optional<Place> newest_;
   std::optional<Place> before_leap_;  // if the newest of data left frames out
   std::int64_t number_ = 0;           // its sequence number, unwrapped

@@ -19,7 +19,7 @@ struct Content {
 class SharedSound {
  public:
   Content of(FrameNumber frame, const OutputLevel& level) {
-    if (level.mark != Mark::none) return {level.bytes};
+    if (level.mark != Mark::none || level.mapped) return {level.bytes};
     Recent& recent = recent_[level.flow % recent_.size()];
     if (recent.flow != level.flow || recent.frame != frame) recent = {level.flow, frame};
     if (++recent.outputs <= kFewOutputs) return {level.bytes};

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/wire/codec.h"
 #include "base/wire/video.h"
 #include "node/edge/buffers.h"
 
@@ -21,6 +22,11 @@ struct Rows {
 };
 
 Rows rows_of(const Format& format, Bytes payload) {
+  if (format.compressed()) {  // its packets show only whether they may come first or last
+    const auto facts = wire::operations_of(format).read_payload(payload);
+    return {!facts || (facts->begins_field && !facts->second_field) ? 0 : 0.5,
+            !facts || facts->may_end_field};
+  }
   const std::uint32_t field_rows = format.interlaced ? format.height / 2 : format.height;
   std::optional<Rows> rows;
   wire::each_row_header(payload, [&](const wire::RowHeader& header) {
@@ -35,7 +41,10 @@ Rows rows_of(const Format& format, Bytes payload) {
 }  // namespace
 
 StepBridge::StepBridge(const Flow& flow)
-    : flow_(&flow), sequence_(framed() ? ticks_in(flow, frame()) : 0, flow.format.essence == Essence::data) {}
+    : flow_(&flow),
+      sequence_(framed() ? ticks_in(flow, frame()) : 0,
+                flow.format.essence == Essence::data || flow.format.compressed(),
+                flow.format.compressed() ? wire::most_fragments(flow.format) : 0) {}
 
 Piece StepBridge::read(const Arrival& arrival) const {
   const Format& format = flow_->format;
@@ -76,8 +85,8 @@ void StepBridge::locate(Piece& piece) const {
     piece.place.next =
         frame_ticks(FrameNumber{frame_index(format, ticks - phase_ticks_) + 1}, format.rate).value +
         phase_ticks_;
-    piece.place.open =
-        format.essence == Essence::data || !piece.ends_field || (format.interlaced && !piece.second_field);
+    piece.place.open = format.essence == Essence::data || !piece.ends_field ||
+                       (format.sent_by_field() && !piece.second_field);
   } else {
     piece.place.next =
         ticks + static_cast<std::int64_t>(piece.packet.payload.size() / format.instant_bytes());

@@ -4,7 +4,9 @@
 #include <cmath>
 #include <utility>
 
+#include "base/wire/codec.h"
 #include "node/edge/arrival.h"
+#include "node/edge/times.h"
 
 namespace fabric::edge {
 namespace {
@@ -12,6 +14,9 @@ namespace {
 // Loss makes a picture look small, or a rate low, but hardly in the same way so many times in a row.
 constexpr int kSureOfShape = 4;
 constexpr int kSureOfRate = 8;
+
+// An encoder of long groups may begin a few in a row, at a flash or a quick cut.
+constexpr int kSureOfIntra = 4;
 
 constexpr int kLongestTiming = 64;                                  // pictures
 constexpr std::int64_t kRoundedTicks = kVideoClockRate / 1000 + 1;  // senders that play a file round to 1 ms
@@ -25,7 +30,6 @@ constexpr std::int64_t kOtherSampleRates[] = {8'000,  11'025, 16'000, 22'050,  2
                                               44'100, 88'200, 96'000, 176'400, 192'000};
 constexpr double kRoughly = 0.035;  // each time
 constexpr double kClosely = 0.008;  // on average
-constexpr Nanos kSoundTiming = 500ms;
 constexpr int kSureOfSampleRate = 3;
 
 }  // namespace
@@ -40,6 +44,7 @@ bool Survey::check(PlantTime now, const wire::RtpPacket& packet, Troubles& troub
     if (wrong_rate_ != 0) troubles.note(now, InputFault::wrong_sample_rate, wrong_rate_);
     return !wrong_width && wrong_rate_ == 0;
   }
+  if (expected_.compressed()) return check_coded(now, packet, troubles);
   if (expected_.essence == Essence::data) {
     time_data(packet);
     if (wrong_rate_ != 0) troubles.note(now, InputFault::wrong_rate, wrong_rate_);
@@ -52,6 +57,22 @@ bool Survey::check(PlantTime now, const wire::RtpPacket& packet, Troubles& troub
     extent_.previous.reset();
   measure_rows(packet.payload);
   return wrong_rate_ == 0;
+}
+
+bool Survey::check_coded(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles) {
+  const std::optional<wire::PayloadFacts> facts = wire::operations_of(expected_).read_payload(packet.payload);
+  if (!facts) return true;
+  if (!facts->second_field && packet.header.timestamp != began_) {
+    frames_to_prove_ = std::max(frames_to_prove_ - 1, 0);
+    time_picture(packet.header.timestamp);
+    began_ = packet.header.timestamp;
+    if (wrong_rate_ != 0) troubles.note(now, InputFault::wrong_rate, wrong_rate_);
+  }
+  if (facts->dependent) {
+    frames_to_prove_ = kSureOfIntra;
+    troubles.note(now, InputFault::not_intra);
+  }
+  return wrong_rate_ == 0 && !is_dependent();
 }
 
 void Survey::time_sound(PlantTime now, std::uint32_t timestamp) {

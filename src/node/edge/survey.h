@@ -17,6 +17,9 @@ class Survey {
   // rate.
   bool check(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles);
 
+  // Whether it has lately sent a frame that a decoder cannot start on. Its other frames do not play either.
+  bool is_dependent() const { return frames_to_prove_ > 0; }
+
   // What that packet showed of the width of the one before it.
   enum class Width : std::uint8_t { unknown, right, wrong };
   Width last_width() const { return last_width_; }
@@ -51,6 +54,7 @@ class Survey {
     std::int64_t ticks = 0;
   };
 
+  bool check_coded(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles);
   void check_sound(const wire::RtpPacket& packet);
   void time_sound(PlantTime now, std::uint32_t timestamp);
   void time_data(const wire::RtpPacket& packet);
@@ -77,6 +81,7 @@ class Survey {
   std::int64_t unevenness_ = 0;   // of pictures' periods since
   Timed steady_;                  // for longer than `rates_`
   std::int64_t steady_unevenness_ = 0;
+  int frames_to_prove_ = 0;
   Extent extent_;
   std::uint32_t began_ = 0;  // the timestamp of that picture
 };

@@ -66,6 +66,36 @@ inline constexpr Nanos kProofAfterParting = 500ms;
 // Senders that are first heard this close came together: joining two groups, or restarting, takes so long.
 inline constexpr Nanos kHeardTogether = 500ms;
 
+// Reading inputs.
+// Even the smallest usual socket buffer holds this much and a tick, in packets of 125 us.
+inline constexpr Nanos kLongestUnread = 15ms;
+inline constexpr Nanos kPortRetry = 1s;  // another program has the port, and gives no sign when it lets go
+inline constexpr Nanos kCohortsLast = 250ms;  // unless a stream moves
+// So that jitter hardly shows in the sample rate that is measured.
+inline constexpr Nanos kSoundTiming = 500ms;
+// Long enough that a sender's stall and catching up do not look like drift.
+inline constexpr Nanos kDriftWindow = 500ms;
+
+// Lip sync.
+inline constexpr Nanos kNearPlantTime = 45s;  // so UTC will do
+// Streams that are further apart than this, by their own account, are from unrelated clocks. Nearer ones that
+// the buffers cannot hold are marked. Random timestamps pass for the plant's once in five million starts.
+inline constexpr Nanos kMostApartByEpoch = 10s;
+inline constexpr Nanos kMostApartByReports = 2s;
+inline constexpr Nanos kMostApartByCommonEpoch = 2s;  // random ones pass for that once in 1,500
+// Steps this close in two streams are one step of their sender's clock.
+inline constexpr Nanos kStepsTogether = 1s;
+inline constexpr Nanos kSuddenShift = 5ms;  // in a window, no clock drifts so far
+
+// Delaying sound.
+inline constexpr Nanos kLongestSoundPacket = 10ms;  // the delay line has room for two more
+inline constexpr Nanos kHeardLate = 200ms;          // a node may hear of a setting after its frame
+
+// Outputs.
+inline constexpr Nanos kSenderReportPeriod = 1s;  // a new receiver needs one before it can align streams
+// Packets closer together than this are not each worth a wake-up, even on a node with one output.
+inline constexpr Nanos kShortestTurn = 100us;
+
 inline Nanos frame_time(const Flow& flow) { return frame_period(flow.format.rate); }
 
 // With a leg or a sender that is silent.

@@ -17,9 +17,11 @@ class Troubles {
   // Keeps the worst while the trouble lasts, rounded up so that it seldom changes.
   void note(PlantTime now, InputFault fault, Nanos amount) {
     const std::chrono::milliseconds step = amount < 100ms ? 10ms : amount < 2s ? 100ms : 1000ms;
-    const std::int64_t rounded = (amount + step - 1ns) / step * step.count();
+    note_most(now, fault, (amount + step - 1ns) / step * step.count());
+  }
+  void note_most(PlantTime now, InputFault fault, std::int64_t amount) {
     Noted& noted = noted_[fault];
-    noted = {now, lasts(noted, now) ? std::max(noted.detail, rounded) : rounded};
+    noted = {now, lasts(noted, now) ? std::max(noted.detail, amount) : amount};
   }
 
   void forget(InputFault fault) { noted_.erase(fault); }

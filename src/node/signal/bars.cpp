@@ -50,8 +50,8 @@ Bars::Bars(const Plant& plant, FlowId flow)
   draw_still(Canvas(format_, still_), source_, plant.sources[source_].name);
 }
 
-bool Bars::picture(FrameNumber frame, TrueTime, MutableBytes out) {
-  if (out.size() != still_.size()) return false;
+std::size_t Bars::picture(FrameNumber frame, TrueTime, MutableBytes out) {
+  if (out.size() != still_.size()) return 0;
   std::ranges::copy(still_, out.begin());
   Canvas canvas(format_, out);
   const Timecode code = timecode(frame);
@@ -64,7 +64,7 @@ bool Bars::picture(FrameNumber frame, TrueTime, MutableBytes out) {
   const Box strip{0, height * 3 / 4, width, height};
   canvas.fill(strip, flashes(code) ? kWhite : kBlack);
   canvas.fill({width * code.frames / code.frames_per_second, strip.top, width / 16 + 1, height}, kWhite);
-  return true;
+  return out.size();
 }
 
 bool Bars::samples(SampleNumber first, TrueTime, MutableBytes out) {

@@ -14,7 +14,7 @@ class Bars final : public Input {
  public:
   Bars(const Plant& plant, FlowId flow);
 
-  bool picture(FrameNumber frame, TrueTime captured, MutableBytes out) override;
+  std::size_t picture(FrameNumber frame, TrueTime captured, MutableBytes out) override;
   bool samples(SampleNumber first, TrueTime captured, MutableBytes out) override;
   std::size_t data(FrameNumber frame, TrueTime captured, MutableBytes out) override;
   bool stands_alone() const override { return true; }

@@ -76,11 +76,19 @@ std::uint32_t identity_of(const Plant& plant, FlowId flow) {
 TestSignal::TestSignal(const Plant& plant, FlowId flow)
     : identity_(identity_of(plant, flow)),
       instant_bytes_(plant.flows[flow].format.instant_bytes()),
-      rate_(plant.flows[flow].format.rate) {}
+      rate_(plant.flows[flow].format.rate) {
+  if (plant.flows[flow].format.compressed()) coded_ = std::make_unique<CodedSignal>(plant.flows[flow].format);
+}
 
-bool TestSignal::picture(FrameNumber frame, TrueTime captured, MutableBytes out) {
-  write_block(identity_, frame.value, captured, out);
-  return true;
+std::size_t TestSignal::picture(FrameNumber frame, TrueTime captured, MutableBytes out) {
+  // A second field has no capture time. In a hand-over it may come from another process than the first, whose
+  // time differs by a hair.
+  const auto write = [&](MutableBytes block) {
+    write_block(identity_, frame.value, std::exchange(captured, {}), block);
+  };
+  if (coded_) return coded_->write(frame, scramble(scramble(frame.value) + identity_), write, out);
+  write(out);
+  return out.size();
 }
 
 bool TestSignal::samples(SampleNumber first, TrueTime captured, MutableBytes out) {

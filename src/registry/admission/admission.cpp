@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "plant/backfill.h"
+#include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/eased.h"
 #include "plant/figure_step.h"
@@ -41,16 +43,6 @@ constexpr int kCopies = 2;
 // time.
 constexpr Nanos kLongestUnprotected = 20ms;
 
-bool has_two_clocks(const Plant& plant, const Route& route) {
-  std::optional<ProcessId> clock;
-  for (const FlowId flow : route) {
-    if (flow == kNoFlow) continue;
-    if (clock && *clock != plant.flows[flow].node) return true;
-    clock = plant.flows[flow].node;
-  }
-  return false;
-}
-
 std::int64_t added_load(const FlowTrees::Demand& demand) { return demand.reserved ? 0 : demand.bit_rate; }
 
 std::int64_t added_on(std::span<const FlowTrees::Demand> demands, FlowTrees::Way way) {
@@ -61,7 +53,24 @@ std::int64_t added_on(std::span<const FlowTrees::Demand> demands, FlowTrees::Way
 
 double megabits(std::int64_t bits) { return static_cast<double>(bits) / 1e6; }
 
+// On a link that takes `slowness` seconds for each second of the `past`. Where the rest can keep its pace, a
+// take waits only for the first part.
+Nanos wait_for_past(Nanos past, double slowness) {
+  const Nanos awaited = slowness * backfill::kPace <= 1 ? std::min(past, backfill::kAtOnce) : past;
+  return std::chrono::duration_cast<Nanos>(awaited * std::min(slowness, 1.0));
+}
+
 }  // namespace
+
+bool has_two_clocks(const Plant& plant, const Route& route) {
+  std::optional<ProcessId> clock;
+  for (const FlowId flow : route) {
+    if (flow == kNoFlow) continue;
+    if (clock && *clock != plant.flows[flow].node) return true;
+    clock = plant.flows[flow].node;
+  }
+  return false;
+}
 
 Admission::Admission(const Plant& plant, const Paths& paths)
     : plant_(plant), paths_(paths), books_(plant, paths) {}
@@ -73,11 +82,12 @@ void Admission::take_edition() {
 
 std::string Admission::check_formats(const Destination& destination, const Route& route) const {
   for (std::size_t level = 0; level < route.size(); ++level) {
-    const Format& wanted = destination.levels[level].format;
-    if (route[level] == kNoFlow || can_feed(plant_.flows[route[level]].format, wanted)) continue;
-    return fmt::format("the formats differ: {} is {}, but \"{}\" takes {}",
+    const Level& wanted = destination.levels[level];
+    if (route[level] == kNoFlow || can_play(plant_, route[level], wanted)) continue;
+    return fmt::format("the formats differ: {} is {}, but \"{}\" takes {}{}",
                        describe_flow(plant_, route[level]), describe(plant_.flows[route[level]].format),
-                       destination.name, describe(wanted));
+                       destination.name, describe(wanted.format),
+                       describe_misfit(plant_, route[level], wanted));
   }
   return {};
 }
@@ -106,6 +116,7 @@ std::string Admission::check_capacity(const Destination& destination, const Flow
 void Admission::clear_survey() {
   books_.trees();
   demands_.clear();
+  full_way_.reset();
   transits_.clear();
   fetches_.clear();
 }
@@ -114,6 +125,8 @@ void Admission::survey_flow(const Destination& destination, FlowId flow, bool tw
   Transits& transits =
       transits_.emplace_back(Transits{.flow = flow, .lean = lean_between(paths_, flow, destination.node)});
   auto& fetches = fetches_.emplace_back();
+  std::optional<FlowTrees::Way> full;
+  bool passes = false;
   for (const Plane plane : kPlanes) {
     if (!destination.planes.has(plane)) continue;
     const std::size_t first = demands_.size();
@@ -127,6 +140,15 @@ void Admission::survey_flow(const Destination& destination, FlowId flow, bool tw
       const bool counted = demand.reserved && flow < fetched_by_.size() && fetched_by_[flow] == salvo_;
       if (counted) demand.bit_rate = demand.packet_rate = 0;
     }
+    const auto blocked = std::find_if(demands_.begin() + first, demands_.end(), [&](const auto& demand) {
+      const std::int64_t rate = paths_.measurements().ways[demand.way].rate;
+      return rate > 0 && added_load(demand) > 0 && trees_.load(demand.way) + added_load(demand) > rate;
+    });
+    if (blocked == demands_.end()) {
+      passes = true;
+    } else {
+      full = blocked->way;
+    }
     transits.in_plane[static_cast<int>(plane)] = survey->transit;
     // If what is playing nearby would come too late by slots, word to hurry must first reach the source.
     const bool hurried = survey->by_slots > destination.link_offset &&
@@ -136,6 +158,8 @@ void Admission::survey_flow(const Destination& destination, FlowId flow, bool tw
     fetches[static_cast<int>(plane)] = {way.round_trip, way.hops, plane, hurried,
                                         survey->to_source.round_trip - way.round_trip};
   }
+  // A full link in one plane costs only protection.
+  if (full && !passes) full_way_ = full;
 }
 
 // A late plane may have the flow nearer, but could not keep it playing.
@@ -180,8 +204,8 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   if (!result.refusal.empty()) return result;
   clear_survey();
   for (auto flow = route.begin(); flow != route.end(); ++flow) {
-    if (*flow != kNoFlow && std::find(route.begin(), flow, *flow) == flow)
-      survey_flow(destination, *flow, result.two_clocks);
+    if (*flow != kNoFlow && !uses_flow(std::span(route.begin(), flow), *flow))
+      survey_flow(destination, whole_flow(*flow), result.two_clocks);
   }
   const Readiness ready = readiness(plant_, destination, transits_);
   // What is measured is rounded up, and that alone must refuse nothing.
@@ -199,16 +223,24 @@ Admitted Admission::check(DestinationId id, const Route& route) {
     result.unreachable = true;
     result.refusal =
         fmt::format("no path carries {} to \"{}\"", describe_flow(plant_, cut_off), destination.name);
+  } else if (result.refusal.empty() && full_way_) {
+    result.slow = true;
+    result.refusal =
+        fmt::format("the link from \"{}\" to \"{}\" is full: it has just carried no more than {:g} Mbit/s",
+                    plant_.processes[trees_.sender(*full_way_)].name,
+                    plant_.processes[trees_.sender(*full_way_ ^ 1U)].name,
+                    megabits(paths_.measurements().ways[*full_way_].rate));
   }
   return result;
 }
 
 Outlook Admission::check_prospects(DestinationId id, const Route& route) {
   Outlook outlook;
+  const Route flows = whole_flows(route);
   const Destination& destination = plant_.destinations[id];
   for (const Prospect& prospect : books_.prospects(books_.most_load(route.size()))) {
     std::vector<FlowTrees::Demand> demands;
-    for (const FlowId flow : std::set(route.begin(), route.end())) {
+    for (const FlowId flow : std::set(flows.begin(), flows.end())) {
       for (const Plane plane : kPlanes) {
         if (flow != kNoFlow && destination.planes.has(plane))
           prospect.trees.survey(destination.node, flow, plane, demands);
@@ -228,11 +260,17 @@ std::optional<Admitted> Admission::check_roughly(DestinationId id, const Route& 
   if (load > kLightLoad || !check_formats(destination, route).empty()) return std::nullopt;
   const std::int64_t room = books_.room(2 * load);
   if (room < 2 * load) return std::nullopt;
-  if (!worst_ways_ || worst_ways_->paths_version() != paths_.version()) worst_ways_.emplace(plant_, paths_);
+  if (!worst_ways_ || worst_ways_->paths_version() != paths_.version()) {
+    worst_ways_.emplace(plant_, paths_);
+    any_full_ =
+        std::ranges::any_of(paths_.measurements().ways, [](const WayFigures& way) { return way.rate > 0; });
+  }
+  if (any_full_) return std::nullopt;
 
   transits_.clear();
   fetches_.clear();
-  for (const FlowId flow : route) {
+  for (const FlowId routed : route) {
+    const FlowId flow = whole_flow(routed);
     if (flow == kNoFlow) continue;
     const bool leans_at_home =
         paths_.origin(flow) == destination.node && paths_.lean(destination.node) != Lean{};
@@ -241,10 +279,10 @@ std::optional<Admitted> Admission::check_roughly(DestinationId id, const Route& 
         transits_.emplace_back(Transits{.flow = flow, .lean = lean_between(paths_, flow, destination.node)});
     auto& fetches = fetches_.emplace_back();
     for (const Plane plane : kPlanes) {
-      const auto* way = destination.planes.has(plane)
-                            ? worst_ways_->between(plant_.flows[flow].node, destination.node, plane)
-                            : nullptr;
-      if (way == nullptr) continue;
+      const auto way = destination.planes.has(plane)
+                           ? worst_ways_->between(plant_.flows[flow].node, destination.node, plane)
+                           : std::nullopt;
+      if (!way) continue;
       transits.in_plane[static_cast<int>(plane)] = live_transit(plant_, flow, {}) + 1us * way->transit_us;
       fetches[static_cast<int>(plane)] = {1us * way->round_trip_us, way->hops, plane};
     }
@@ -255,8 +293,7 @@ std::optional<Admitted> Admission::check_roughly(DestinationId id, const Route& 
   const Nanos backlog = destination.link_offset + frame_period(destination.rate);
   const double share =
       static_cast<double>(load) / static_cast<double>(std::max<std::int64_t>(room - load, 1));
-  result.fetch.round_trip +=
-      std::max(std::chrono::duration_cast<Nanos>(backlog * share) - kBackfillQueue, 0ns);
+  result.fetch.round_trip += std::max(wait_for_past(backlog, share) - kBackfillQueue, 0ns);
   return result;
 }
 
@@ -287,7 +324,7 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
   const Nanos backlog = destination.link_offset + frame_period(destination.rate);
   deepest_ = std::max(deepest_, backlog);
   const Nanos depth = std::max(backlog - fetch.round_trip / 2, 0ns);
-  const Nanos mean_depth = std::max(depth - frame_period(destination.rate) / 2, 0ns);
+  const Nanos at_once = std::clamp(depth - frame_period(destination.rate) / 2, 0ns, backfill::kAtOnce);
   std::int64_t all = 0;
   for (const FlowTrees::Demand& demand : demands_) all += added_load(demand);
   for (const Transits& each : transits_) fetched_by_[each.flow] = salvo_;
@@ -304,7 +341,7 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     respect_guards(demand.way);
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
     queue.own = std::max(queue.own, std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0)));
-    longest = std::max(longest, std::min(ahead + queue.own, backlog));
+    longest = std::max(longest, std::min(ahead + wait_for_past(backlog, slowness), backlog));
     const bool spread = demand.bit_rate >= kBigBitRate &&
                         paths_.strain(trees_.sender(demand.way)) == Strain::none &&
                         paths_.strain(trees_.sender(demand.way ^ 1)) == Strain::none;
@@ -312,7 +349,7 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
         (spread ? kBigShare : 1) *
         (kNanosPerPacket * demand.packet_rate + kNanosPerByte * static_cast<double>(demand.bit_rate) / 8) /
         kNanosPerSecond;
-    const auto work = std::chrono::duration_cast<Nanos>(mean_depth * share);
+    const auto work = std::chrono::duration_cast<Nanos>(at_once * share);
     most_work_ = std::max({most_work_, work_[trees_.sender(demand.way)] += work,
                            work_[trees_.sender(demand.way ^ 1)] += work / 2});
   }
@@ -320,9 +357,10 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
 }
 
 void Admission::respect_guards(FlowTrees::Way way) {
+  if (queues_[way].guards.empty()) return;
+  const std::int64_t left = plant_.links[way / 2].capacity - trees_.load(way) - added_on(demands_, way);
   for (const Guard& guard : queues_[way].guards) {
-    if (guard.until > began_ &&
-        plant_.links[way / 2].capacity - trees_.load(way) - added_on(demands_, way) < guard.room)
+    if (left < guard.room && guard.until > began_)
       wait_to_join_ = std::max(wait_to_join_, guard.until - began_);
   }
 }
@@ -353,7 +391,7 @@ Nanos Admission::time_for(Backfill backfill) const {
 
 void Admission::post(DestinationId id, FlowId flow, Books::Kind kind, Use use) {
   const Destination& destination = plant_.destinations[id];
-  if (flow != kNoFlow) books_.post({flow, destination.node, destination.planes, kind, use});
+  if (flow != kNoFlow) books_.post({whole_flow(flow), destination.node, destination.planes, kind, use});
 }
 
 void Admission::reserve(DestinationId id, FlowId flow, Use use) { post(id, flow, Books::Kind::reserve, use); }
@@ -365,7 +403,7 @@ void Admission::keep(DestinationId id, FlowId flow) { post(id, flow, Books::Kind
 std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow, bool two_clocks) {
   const Destination& destination = plant_.destinations[id];
   clear_survey();
-  survey_flow(destination, flow, two_clocks);
+  survey_flow(destination, whole_flow(flow), two_clocks);
   return fastest_fetch(0, readiness(plant_, destination, transits_).late);
 }
 

@@ -29,7 +29,7 @@ struct Backfill {
 struct Admitted {
   std::string refusal;       // the cause; empty if the route is admitted
   bool unreachable = false;  // the only cause is that no plane has a path just now
-  bool slow = false;         // or that its paths measure too long just now, though the plant file's would do
+  bool slow = false;         // or that its paths measure too long or too narrow just now
   bool two_clocks = false;   // its flows come from more than one node
   Fetch fetch;               // the longest round trip and the most hops among its flows
 };
@@ -63,6 +63,7 @@ class Admission {
 
   // Whether every link could carry this many more of the plant's heaviest flow, in both planes.
   bool has_room_anywhere(std::size_t flows);
+  std::int64_t sure_room() { return books_.sure_room(); }
 
   // If this many flows would hardly be noticed by any link or process, a salvo of them needs no tree. Then
   // this gives the verdict of `check`, with the fetch from the source by the slowest way, and with time for
@@ -135,6 +136,9 @@ class Admission {
   const Paths& paths_;
   Books books_;
   const FlowTrees& trees_ = books_.trees();  // its loads and branches are read only after clear_survey()
+  std::optional<FlowTrees::Way>
+      full_way_;           // which a surveyed flow cannot pass, with no other plane that it can
+  bool any_full_ = false;  // of all ways, as of worst_ways_
   std::optional<WorstWays> worst_ways_;
   std::vector<FlowTrees::Demand> demands_;     // of the route being checked
   std::vector<Transits> transits_;             // likewise, by flow
@@ -150,5 +154,7 @@ class Admission {
   Nanos wait_to_join_{0};
   std::vector<FlowTrees::Way> joined_;  // where this salvo has backfill
 };
+
+bool has_two_clocks(const Plant& plant, const Route& route);  // its flows come from more than one node
 
 }  // namespace fabric

@@ -12,7 +12,7 @@ constexpr std::size_t kFetchedAhead = 4;
 
 std::int64_t heaviest_load(const Plant& plant) {
   std::int64_t heaviest = 0;
-  for (const Flow& flow : plant.flows) heaviest = std::max(heaviest, trunk_bit_rate(flow.format));
+  for (const Flow& flow : plant.flows.stored()) heaviest = std::max(heaviest, trunk_bit_rate(flow.format));
   const auto carries_both = [](const Link& link) {
     return link.media && link.planes.red && link.planes.blue;
   };
@@ -103,6 +103,11 @@ std::int64_t Books::room(std::int64_t needed) {
   }
   room_ = {least_room(), reserved_, paths_.version()};
   return room_.least;
+}
+
+std::int64_t Books::sure_room() {
+  trees();
+  return least_room();
 }
 
 const std::list<Prospect>& Books::prospects(std::int64_t needed) {

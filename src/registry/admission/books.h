@@ -57,6 +57,7 @@ class Books {
   // No link has less spare capacity than this, each way, now or in any prospect. It is exact if it is under
   // `needed`.
   std::int64_t room(std::int64_t needed);
+  std::int64_t sure_room();  // the same, worked out afresh but with no new prospects
   std::int64_t most_load(std::size_t flows) const { return heaviest_ * static_cast<std::int64_t>(flows); }
 
  private:

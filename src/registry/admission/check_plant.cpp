@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 #include <map>
 #include <set>
 
@@ -26,15 +27,17 @@ class Checker {
     for (const std::string& objection : plant_.edition.objections)
       findings_.push_back({Kind::real_link, objection});
     check_replicas();
-    check_first_routes();
-    const std::vector<FlowId> flows = sample_flows();
-    for (const Process& node : plant_.processes) {
-      for (const Destination* destination : sample_destinations(node)) {
-        for (const FlowId flow : flows) check_paths(*destination, flow);
-      }
-    }
+    // Each takes tenths of a second on a large plant. They find different kinds, and so need no common
+    // causes.
+    auto first_routes = std::async(std::launch::async, [&plant = plant_] {
+      Checker checker(plant);
+      checker.check_first_routes();
+      return std::move(checker.findings_);
+    });
+    check_all_paths();
     check_reaches();
     check_lip_sync();
+    std::ranges::move(first_routes.get(), std::back_inserter(findings_));
     std::ranges::stable_sort(findings_, {}, &Finding::kind);
     return std::move(findings_);
   }
@@ -79,9 +82,25 @@ class Checker {
     }
   }
 
+  // Routes that all fit do so in any order, and in that of their flows each tree is fetched from memory only
+  // once. If some do not, it is the later ones in the file that are to be blamed.
   void check_first_routes() {
+    std::vector<std::pair<FlowId, DestinationId>> order;
+    for (const Destination& destination : plant_.destinations)
+      order.emplace_back(destination.first_route.empty() ? kNoFlow : destination.first_route.front(),
+                         order.size());
+    const auto as_in_file = order;
+    std::ranges::sort(order);
+    check_first_routes(order);
+    if (findings_.empty()) return;
+    findings_.clear();
+    causes_.clear();
+    check_first_routes(as_in_file);
+  }
+
+  void check_first_routes(std::span<const std::pair<FlowId, DestinationId>> order) {
     Admission admission(plant_, paths_);
-    for (DestinationId id = 0; id < plant_.destinations.size(); ++id) {
+    for (const auto& [first_flow, id] : order) {
       const Route& route = plant_.destinations[id].first_route;
       const std::string refusal = admission.check(id, route).refusal;
       if (!refusal.empty() && fresh(Kind::first_route, id))
@@ -119,15 +138,49 @@ class Checker {
     }
   }
 
-  std::vector<FlowId> sample_flows() const {
+  std::vector<FlowId> sample_flows(const Process& node) const {
     std::vector<FlowId> sample;
-    for (const Process& node : plant_.processes) {
-      std::map<std::vector<ProcessId>, std::size_t> taken;
-      for (const FlowId flow : node.flows) {
-        if (taken[plant_.flows[flow].via]++ < kSampledFlows) sample.push_back(flow);
-      }
+    std::map<std::vector<ProcessId>, std::size_t> taken;
+    for (const FlowId flow : node.flows) {
+      if (taken[plant_.flows[flow].via]++ < kSampledFlows) sample.push_back(flow);
     }
     return sample;
+  }
+
+  // If so, a red path and a blue one can share no link or router, and need not be followed to see.
+  bool are_planes_apart() const {
+    return std::ranges::all_of(plant_.processes, [&](const Process& process) {
+      PlaneSet carried{false, false};
+      for (const Port& port : process.ports) {
+        const Link& link = plant_.links[port.link];
+        if (!link.media) continue;
+        if (link.planes.red && link.planes.blue) return false;
+        carried = {carried.red || link.planes.red, carried.blue || link.planes.blue};
+      }
+      return process.role != Role::router || !carried.red || !carried.blue;
+    });
+  }
+
+  void check_all_paths() {
+    const bool apart = are_planes_apart();
+    std::map<ProcessId, std::vector<FlowId>> flows;
+    for (ProcessId id = 0; id < plant_.processes.size(); ++id) {
+      if (!plant_.processes[id].flows.empty()) flows[id] = sample_flows(plant_.processes[id]);
+    }
+    const auto has_two_ways = [&](ProcessId origin, const Destination& destination) {
+      return std::ranges::all_of(kPlanes, [&](Plane plane) {
+        return destination.planes.has(plane) &&
+               paths_.hops_to(origin, plane)[destination.node] != Paths::kUnreachable;
+      });
+    };
+    for (const Process& node : plant_.processes) {
+      for (const Destination* destination : sample_destinations(node)) {
+        for (const auto& [origin, sample] : flows) {
+          if (apart && has_two_ways(origin, *destination)) continue;
+          for (const FlowId flow : sample) check_paths(*destination, flow);
+        }
+      }
+    }
   }
 
   // One for each choice of planes.

@@ -7,6 +7,8 @@
 #include <set>
 
 #include "clock/expected_leans.h"
+#include "plant/change.h"
+#include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/readiness.h"
 #include "plant/timing.h"
@@ -23,7 +25,7 @@ Route whole_take(const Plant& plant, SourceId source, const Destination& destina
   for (const Level& level : destination.levels) {
     const FlowId flow = flow_on_level(plant, source, level.name);
     if (flow == kNoFlow) continue;
-    if (!can_feed(plant.flows[flow].format, level.format)) return {};
+    if (!can_play(plant, flow, level)) return {};
     route.push_back(flow);
   }
   return route;
@@ -48,8 +50,11 @@ std::vector<std::vector<std::uint32_t>> group_alike(const Table& table, const au
 }
 
 bool take_alike(const Destination& a, const Destination& b) {
-  const auto same = [](const Level& x, const Level& y) { return x.name == y.name && x.format == y.format; };
-  return a.rate == b.rate && std::ranges::equal(a.levels, b.levels, same);
+  const auto same = [](const Level& x, const Level& y) {
+    return x.name == y.name && x.format == y.format && x.pick == y.pick;
+  };
+  return a.rate == b.rate &&
+         (a.levels.data() == b.levels.data() || std::ranges::equal(a.levels, b.levels, same));
 }
 
 // Sources of a kind differ only in which of several equal paths their flows take. So most kinds are settled
@@ -61,15 +66,22 @@ class ReachSurvey {
         paths_(clock::paths_with_expected_leans(plant)),
         hop_times_(4 * plant.processes.size()) {
     kinds_ = group_alike(plant.sources, [&](const Source& a, const Source& b) {
-      return std::ranges::equal(a.flows, b.flows,
-                                [&](FlowId x, FlowId y) { return plant.flows[x] == plant.flows[y]; });
+      return std::ranges::equal(a.flows, b.flows, [&](FlowId x, FlowId y) {
+        return &plant.flows[x] == &plant.flows[y] || plant.flows[x] == plant.flows[y];
+      });
     });
   }
 
-  ShortReach of(std::vector<DestinationId> destinations) {
+  const Paths& paths() const { return paths_; }
+
+  const std::vector<std::vector<SourceId>>& kinds() const { return kinds_; }
+
+  // `only` says which kinds to look at, if not all.
+  ShortReach of(std::vector<DestinationId> destinations, const std::vector<bool>* only = nullptr) {
     const Destination& destination = plant_.destinations[destinations.front()];
     ShortReach reach{std::move(destinations)};
     for (const auto& [sources, route] : kinds_that_fit(destination)) {
+      if (only != nullptr && !(*only)[sources - kinds_.data()]) continue;
       reach.fitting += sources->size();
       const std::optional<Readiness> at_worst = on_paths(Pick::slowest, destination, route);
       if (at_worst && !at_worst->late.red && !at_worst->late.blue) continue;
@@ -174,6 +186,40 @@ std::string describe_reach(const Plant& plant, const Paths& paths, const ShortRe
                      why_beyond(plant, paths, reach.destinations.front(), reach.beyond.front()));
 }
 
+std::vector<std::vector<DestinationId>> destinations_alike(const Plant& plant) {
+  return group_alike(plant.destinations, [](const Destination& a, const Destination& b) {
+    return a.link_offset == b.link_offset && a.planes == b.planes && take_alike(a, b);
+  });
+}
+
+// Of the pairs that an edition could have parted: those that it adds, and those whose way or timing it
+// alters.
+std::vector<ShortReach> find_new_short_reaches(const Plant& running, const Plant& next) {
+  Footprint changed = footprint(running, next);
+  ReachSurvey survey(next);
+  const Paths before = clock::paths_with_expected_leans(running);
+  for (ProcessId id = 0; id < running.processes.size(); ++id)
+    changed.relinked[id] = changed.relinked[id] || before.lean(id) != survey.paths().lean(id);
+  const auto is_changed = [&](SourceId source) {
+    return std::ranges::any_of(next.sources[source].flows, [&](FlowId flow) {
+      return changed.flows[flow] || changed.relinked[next.flows[flow].node];
+    });
+  };
+  std::vector<bool> kinds;
+  for (const std::vector<SourceId>& kind : survey.kinds())
+    kinds.push_back(std::ranges::any_of(kind, is_changed));
+  std::vector<ShortReach> reaches;
+  for (std::vector<DestinationId>& group : destinations_alike(next)) {
+    const DestinationId first = group.front();
+    const bool is_new = changed.has_trunks || changed.relinked[next.destinations[first].node] ||
+                        first >= running.destinations.size() ||
+                        next.destinations[first].link_offset != running.destinations[first].link_offset;
+    ShortReach reach = survey.of(std::move(group), is_new ? nullptr : &kinds);
+    if (!reach.beyond.empty()) reaches.push_back(std::move(reach));
+  }
+  return reaches;
+}
+
 }  // namespace
 
 std::string why_beyond(const Plant& plant, const Paths& paths, DestinationId id, SourceId source) {
@@ -185,12 +231,9 @@ std::string why_beyond(const Plant& plant, const Paths& paths, DestinationId id,
 }
 
 std::vector<ShortReach> find_short_reaches(const Plant& plant) {
-  const auto alike = [](const Destination& a, const Destination& b) {
-    return a.link_offset == b.link_offset && a.planes == b.planes && take_alike(a, b);
-  };
   ReachSurvey survey(plant);
   std::vector<ShortReach> reaches;
-  for (std::vector<DestinationId>& group : group_alike(plant.destinations, alike)) {
+  for (std::vector<DestinationId>& group : destinations_alike(plant)) {
     ShortReach reach = survey.of(std::move(group));
     if (!reach.beyond.empty() || !reach.one_plane.empty()) reaches.push_back(std::move(reach));
   }
@@ -215,25 +258,20 @@ std::vector<std::string> describe_reaches(const Plant& plant, const std::vector<
 }
 
 std::vector<std::string> warn_of_reach(const Plant& running, const Plant& next) {
-  const std::vector<ShortReach> after = find_short_reaches(next);
-  const std::vector<ShortReach> before = after.empty() ? after : find_short_reaches(running);
-  std::map<DestinationId, const ShortReach*> reach_before;
-  for (const ShortReach& reach : before) {
-    for (const DestinationId id : reach.destinations) reach_before[id] = &reach;
-  }
-
+  std::optional<ReachSurvey> before;
   struct Gap {
     std::set<SourceId> sources;
     std::set<DestinationId> destinations;
     std::pair<DestinationId, SourceId> example;
   };
   std::map<std::pair<std::string_view, std::string_view>, Gap> gaps;
-  for (const ShortReach& reach : after) {
+  for (const ShortReach& reach : find_new_short_reaches(running, next)) {
     // Added destinations come last. They are no news where one like them was as short before.
     const DestinationId first = reach.destinations.front();
-    const auto was = reach_before.find(first);
+    if (!before) before.emplace(running);
+    const ShortReach was = first < running.destinations.size() ? before->of({first}) : ShortReach{};
     for (const SourceId source : reach.beyond) {
-      if (was != reach_before.end() && std::ranges::binary_search(was->second->beyond, source)) continue;
+      if (std::ranges::binary_search(was.beyond, source)) continue;
       Gap& gap =
           gaps[{site_of(next, next.sources[source].node), site_of(next, next.destinations[first].node)}];
       if (gap.sources.empty()) gap.example = {first, source};

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "plant/growth.h"
 #include "plant/readiness.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
@@ -64,12 +65,21 @@ void FlowTrees::grow() {
     for (const Port& port : process.ports)
       ways_in_.push_back(port.link * 2 + (plant.links[port.link].a == port.peer ? 0 : 1));
   }
+  std::vector<FlowId> first_alike(plant.flows.stored().size(), kNoFlow);
+  make_room(trees_, plant.flows.size());
   for (FlowId id = trees_.size(); id < plant.flows.size(); ++id) {
+    FlowId& first = first_alike[plant.flows.place(id)];
+    if (first != kNoFlow) {
+      trees_.push_back(trees_[first]);
+      continue;
+    }
+    first = id;
     const Flow& flow = plant.flows[id];
     trees_.push_back(
         {.bit_rate = trunk_bit_rate(flow.format),
-         .packet_rate = static_cast<std::int32_t>(
-             scale_ceil(packets_per_frame(flow.format), flow.format.rate.num, flow.format.rate.den)),
+         .packet_rate =
+             static_cast<std::int32_t>(scale_ceil(packets_per_frame(flow.format), flow.format.rate.num,
+                                                  flow.format.rate.den * packets_per_datagram(flow.format))),
          .node = flow.node,
          .start = {micros(live_transit(plant, id, {})), micros(latest_departure(plant, id, true))},
          .via = !flow.via.empty()});
@@ -96,6 +106,7 @@ void FlowTrees::refresh() {
   bool lost = false;
   all_up_ = true;
   for (LinkId link = 0; link < up_.size(); ++link) {
+    if (paths_.is_for_control(link)) continue;
     const bool up = paths_.carries_media(link);
     returned = returned || (up && !up_[link]);
     lost = lost || (!up && loads_[2 * link] + loads_[2 * link + 1] > 0);

@@ -15,19 +15,34 @@ class WorstWays {
     std::uint32_t hops = 0;
   };
 
-  // With the links that carry media now. It keeps its own paths, so another thread may go on using those.
+  // With the links that carry media now. It asks for no path, so another thread may go on doing so.
   WorstWays(const Plant& plant, const Paths& paths);
 
   std::uint64_t paths_version() const { return version_; }
 
-  // Null if there is no path.
-  const Way* between(ProcessId origin, ProcessId to, Plane plane);
+  // Nothing if there is no path.
+  std::optional<Way> between(ProcessId origin, ProcessId to, Plane plane);
 
  private:
-  const Plant& plant_;
-  Paths paths_;
+  // A link as the process at one end receives by it.
+  struct Inlet {
+    ProcessId peer = 0;
+    PlaneSet planes;
+    std::int32_t transit_us = 0;
+    std::int32_t round_trip_us = 0;
+  };
+  static constexpr std::uint32_t kNoRouter = ~0U;
+
+  Way by_inlets(ProcessId origin, ProcessId to, Plane plane) const;
+  void survey(ProcessId origin);
+
   std::uint64_t version_;
-  std::vector<std::vector<std::array<Way, 2>>> ways_;  // by the process reached, then by origin and plane
+  std::vector<std::vector<Inlet>> inlets_;  // by process
+  std::vector<ProcessId> routers_;
+  std::vector<std::uint32_t> places_;  // of each process among those
+
+  // By origin, router and plane. Nodes are left out, which keeps a large plant's within the cache.
+  std::vector<std::vector<std::array<Way, 2>>> ways_;
 };
 
 }  // namespace fabric

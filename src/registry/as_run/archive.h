@@ -7,7 +7,7 @@
 #include "registry/as_run/items.h"
 #include "registry/state/history.h"
 
-namespace fabric::pb {
+namespace fabric::registry {
 class Catalog;
 }
 
@@ -32,7 +32,7 @@ Spans written_off(const pb::AsRunLedger& ledger);
 
 // What has yet to be written. Takes stay in their records until then, which costs a take next to nothing.
 struct Batch {
-  std::shared_ptr<const pb::Catalog> catalog;  // of the records' ids
+  std::shared_ptr<const registry::Catalog> catalog;  // of the records' ids
   std::vector<std::shared_ptr<const registry::Record>> salvos;
   Items events;
 };

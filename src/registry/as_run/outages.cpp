@@ -41,6 +41,12 @@ void add_routed(Item& item, const Destination& output, const Names& sources) {
   }
 }
 
+// By the link offset that its node tells of, if it tells of one.
+PlantTime due_by(const Destination& output, std::int64_t frame, std::int64_t offset) {
+  if (offset == 0) return due_at(output, FrameNumber{frame});
+  return frame_due(FrameNumber{frame}, output.rate, std::clamp<Nanos>(Nanos{offset}, 0s, 24h));
+}
+
 // Nothing, if it had no route or makes no sense.
 std::optional<Destination> output_of(const Plant& plant, ProcessId from, const pb::Blemish& run) {
   Destination output;
@@ -51,7 +57,6 @@ std::optional<Destination> output_of(const Plant& plant, ProcessId from, const p
     output.name = removed.name();
     output.node = from;
     output.rate = {removed.rate_num(), removed.rate_den()};
-    output.link_offset = std::clamp<Nanos>(Nanos{removed.link_offset()}, 0s, 24h);
     output.levels = SharedList<Level>(std::move(levels));
   } else if (run.destination() < plant.destinations.size()) {
     output = plant.destinations[run.destination()];
@@ -79,10 +84,13 @@ Item& Outages::add(Item::Kind kind, const std::string& node, const std::string& 
   return item;
 }
 
-Item& Outages::add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame,
-                   std::string reason) {
-  Item& item = add(kind, node, output.name, due_at(output, frame), std::move(reason));
-  item.set_frame(frame.value);
+Item& Outages::add(Item::Kind kind, const std::string& node, const Destination& output,
+                   const pb::Blemish& run, std::string reason) {
+  const bool ends = kind == Item::CLEAR;
+  const std::int64_t frame = ends ? run.last_frame() + 1 : run.first_frame();
+  const PlantTime time = due_by(output, frame, ends ? run.end_offset() : run.first_offset());
+  Item& item = add(kind, node, output.name, time, std::move(reason));
+  item.set_frame(frame);
   return item;
 }
 
@@ -105,8 +113,7 @@ void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
 void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Report& report) {
   for (const pb::Blemish& start : report.starts()) {
     if (const auto output = output_of(plant_, from, start))
-      add_routed(add(Item::STARTED, node, *output, FrameNumber{start.first_frame()}, ""), *output,
-                 start.sources());
+      add_routed(add(Item::STARTED, node, *output, start, ""), *output, start.sources());
   }
   for (const pb::Blemish& run : report.blemishes()) {
     if (const auto output = output_of(plant_, from, run)) note_run(node, *output, run);
@@ -256,17 +263,17 @@ void Outages::note_run(const std::string& node, const Destination& output, const
   const Mark mark = decode_enum(run.mark(), kLastMark);
   const bool skipped = mark == Mark::none;
   // A run has the mark and level of its first frame. Frames that were skipped are of no one level.
-  const auto note = [&](Item::Kind kind, std::int64_t frame, std::string reason) {
-    Item& item = add(kind, node, output, FrameNumber{frame}, std::move(reason));
+  const auto note = [&](Item::Kind kind, std::string reason) {
+    Item& item = add(kind, node, output, run, std::move(reason));
     if (skipped) {
       item.add_lines();
     } else {
       add_line(item, output.levels[run.marked_level()], run.source());
     }
   };
-  note(skipped ? Item::SKIPPED : Item::MARKED, run.first_frame(),
+  note(skipped ? Item::SKIPPED : Item::MARKED,
        skipped ? "its node stalled, and wrote no frames" : std::string(describe(mark)));
-  const std::int64_t last = epoch_ns(due_at(output, FrameNumber{run.last_frame()}));
+  const std::int64_t last = epoch_ns(due_by(output, run.last_frame(), run.end_offset()));
   if (const std::int64_t minute = last - last % timing::kRunReminder.count(); minute > out_.back().time()) {
     Item reminder = out_.back();
     reminder.set_began(reminder.time());
@@ -274,9 +281,8 @@ void Outages::note_run(const std::string& node, const Destination& output, const
     out_.push_back(std::move(reminder));
   }
   if (!run.cleared()) return;
-  note(Item::CLEAR, run.last_frame() + 1,
-       fmt::format("after {} {} frame{}", run.frames(), skipped ? "skipped" : "marked",
-                   run.frames() == 1 ? "" : "s"));
+  note(Item::CLEAR, fmt::format("after {} {} frame{}", run.frames(), skipped ? "skipped" : "marked",
+                                run.frames() == 1 ? "" : "s"));
 }
 
 // This replica's clocks say only when to store the items. Whether they are shown is up to the accounts.

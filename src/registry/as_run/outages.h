@@ -57,7 +57,7 @@ class Outages {
 
   Item& add(Item::Kind kind, const std::string& node, const std::string& output, PlantTime time,
             std::string reason);
-  Item& add(Item::Kind kind, const std::string& node, const Destination& output, FrameNumber frame,
+  Item& add(Item::Kind kind, const std::string& node, const Destination& output, const pb::Blemish& run,
             std::string reason);
 
   void extend(const std::string& node, const Stretch& stretch);

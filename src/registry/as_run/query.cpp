@@ -203,7 +203,7 @@ class Inquiry {
   }
 
   void add_waiting() {
-    const pb::Catalog* catalog = nullptr;
+    const registry::Catalog* catalog = nullptr;
     std::optional<TakeNames> names;
     for (const auto& batch : view_.waiting) {
       add_ended(batch->events);

@@ -10,7 +10,7 @@ namespace fabric::as_run {
 struct View {
   std::shared_ptr<Storage> storage;
   Options::Thread reader;  // on which to answer
-  std::shared_ptr<const pb::Catalog> catalog;
+  std::shared_ptr<const registry::Catalog> catalog;
   Batches waiting;
   Spans covered;
   Spans rests;

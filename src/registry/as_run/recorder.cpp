@@ -120,7 +120,7 @@ void Recorder::poll(PlantTime now, bool informed, bool up_to_date, Era era) {
   if (informed) {
     watch(now, era);
     outages_.poll(now, watch_->from);
-    if (rest_ && applied_ >= watch_->from + kSettledAfter) judge_rest();
+    if (rest_ && applied_ >= watch_->borne_out) judge_rest();
     if (outages_.take_change()) filler_.hurry(steady());
     if (std::exchange(may_lack_lines_, false)) filler_.on_return(steady(), now);
     if (stored_ && error_.empty() && filler_.is_due(steady()))
@@ -141,7 +141,10 @@ void Recorder::watch(PlantTime now, Era era) {
   if (watch_ && (steady() - watch_->seen > kHarmlessAbsence || abs(now - watch_->through) > kHarmlessAbsence))
     end_watch();
   if (!watch_) {
-    watch_ = {.from = now, .vouched = now, .from_birth = !ran_before_ && state_.history().ids() == 0};
+    watch_ = {.from = now,
+              .vouched = now,
+              .borne_out = now + kSettledAfter,
+              .from_birth = std::exchange(saw_founding_, false) && state_.history().ids() == 0};
     may_lack_lines_ = true;
     rest_.reset();
     if (last_watched_) doubt_absence(steady() - *last_watched_);
@@ -157,6 +160,10 @@ void Recorder::watch(PlantTime now, Era era) {
   if (watch_->resumed && is_shunned(era)) watch_->vouched = std::max(watch_->vouched, watch_->from);
   watch_->through = now;
   last_watched_ = watch_->seen = steady();
+}
+
+void Recorder::await_node_ahead() {
+  if (watch_ && watch_->through < watch_->borne_out) watch_->borne_out = watch_->through + kSettledAfter;
 }
 
 // If the time has gone back, this replica may have covered that absence when it first came.
@@ -203,7 +210,7 @@ bool Recorder::is_shunned(Era era) const {
 void Recorder::vouch() {
   if (!watch_) return;
   const PlantTime known = std::min(watch_->through, applied_);
-  if (known <= watch_->vouched || (watch_->resumed && known < watch_->from + kSettledAfter)) return;
+  if (known <= watch_->vouched || (watch_->resumed && known < watch_->borne_out)) return;
   const PlantTime from = std::exchange(watch_->vouched, std::max(watch_->vouched, known - kSettledAfter));
   next_.unsettled = Span(epoch_ns(watch_->vouched), epoch_ns(known));
   if (from == watch_->vouched) return;

@@ -15,7 +15,9 @@ class Recorder {
   Recorder(const Plant& plant, ProcessId self, const registry::State& state,
            const registry::Evidence& evidence, Channel& channel, Options options);
 
-  void note_earlier_run() { ran_before_ = true; }  // of this replica, which may have written no line
+  // The log's first entry is news to a replica that has caught up. Nothing else shows that the plant is new:
+  // an empty disk or history is also what a replica finds that joins a plant which has been playing.
+  void note_founding() { saw_founding_ = true; }
   void expect_entry(const pb::Entry& entry, registry::State& before);
   void on_entry();  // after the state has taken it
 
@@ -32,6 +34,9 @@ class Recorder {
   // it knows to be committed. `era` is that of the registry's log.
   void poll(PlantTime now, bool informed, bool up_to_date, Era era);
 
+  // A node runs a later edition, so it cannot tell yet whether the log has gone back.
+  void await_node_ahead();
+
   // Gives the writer all that waits. Nothing may be called afterwards.
   void stop();
 
@@ -44,6 +49,7 @@ class Recorder {
     PlantTime through;
     SteadyTime seen;          // when that was
     PlantTime vouched;        // what is before this has been passed on to the ledger
+    PlantTime borne_out;      // by then the nodes have had time to show that the log has gone back
     bool from_birth = false;  // of the plant, as far as is known; false once that has been passed on too
     bool resumed = false;  // `vouched` is from before a restart, and the nodes have yet to bear out the log
   };
@@ -110,7 +116,7 @@ class Recorder {
   bool provisional_ = false;
   bool has_state_ = false;       // the first comes from this replica's own disk
   bool may_lack_moves_ = false;  // since a later one stood for entries
-  bool ran_before_ = false;
+  bool saw_founding_ = false;    // and has begun no watch since
   bool dropped_ = false;
 
   bool busy_ = false;

@@ -26,13 +26,13 @@ bool has_aired_source(const Timeline& timeline) {
 }
 
 // A destination's name, and its node's.
-std::pair<std::string_view, std::string_view> output_of(const pb::Catalog& catalog, int id) {
+std::pair<std::string_view, std::string_view> output_of(const registry::Catalog& catalog, int id) {
   const pb::Catalog::Item& destination = catalog.destinations(id);
   if (destination.name().empty()) return {};
   return {destination.name(), catalog.processes(static_cast<int>(destination.node()))};
 }
 
-std::set<std::string> added_to(const pb::Catalog& before, const pb::Catalog& after) {
+std::set<std::string> added_to(const registry::Catalog& before, const registry::Catalog& after) {
   std::set<std::pair<std::string_view, std::string_view>> old;
   for (int id = 0; id < before.destinations_size(); ++id) old.insert(output_of(before, id));
   std::set<std::string> added;
@@ -83,8 +83,7 @@ Moves Removals::moves(const registry::State& after) const {
     if (destination.name().empty() || !ended[id]) continue;
     const pb::Catalog::Shape& shape = catalog_->shapes(static_cast<int>(destination.shape()));
     const Timeline& timeline = *timelines_[id];
-    const FrameNumber last =
-        first_frame_due(made_, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()}) - 1;
+    const FrameNumber last = catalog_->times_of(id).first_due(made_) - 1;
     Item item;
     item.set_kind(Item::REMOVED);
     item.set_destination(destination.name());

@@ -32,7 +32,7 @@ class Removals {
 
   bool is_restart_;  // with another file
   PlantTime made_;
-  std::shared_ptr<const pb::Catalog> catalog_;
+  std::shared_ptr<const registry::Catalog> catalog_;
   registry::Timelines timelines_;
 };
 

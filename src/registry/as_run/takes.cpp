@@ -2,8 +2,10 @@
 
 #include "control/codec.h"
 #include "control/source_name.h"
+#include "plant/channel_map.h"
 #include "registry/state/as_run.h"
 #include "registry/state/heading.h"
+#include "registry/state/translation.h"
 
 namespace fabric::as_run {
 
@@ -17,10 +19,10 @@ bool is_open(const registry::Record& salvo) {
 
 bool is_take(const SalvoResult& salvo, const RouteResult& route) {
   return !is_edit(salvo.verb) && !registry::is_blank(route) &&
-         !is_one_of(route.state, {TakeState::rejected, TakeState::kept}) && !registry::is_blank(route);
+         !is_one_of(route.state, {TakeState::rejected, TakeState::kept});
 }
 
-TakeNames::TakeNames(std::shared_ptr<const pb::Catalog> catalog) : catalog_(std::move(catalog)) {
+TakeNames::TakeNames(std::shared_ptr<const registry::Catalog> catalog) : catalog_(std::move(catalog)) {
   for (const pb::Catalog::Shape& shape : catalog_->shapes()) {
     std::vector<std::string>& names = levels_.emplace_back();
     for (const pb::Catalog::Level& level : shape.levels()) names.push_back(level.name());
@@ -51,13 +53,15 @@ PlantTime TakeNames::due(const SalvoResult& salvo, const RouteResult& route, Fra
   if (route.aired_at != PlantTime{}) return route.aired_at;
   const pb::Catalog::Shape* shape = shape_of(route);
   if (shape == nullptr) return salvo.time;
-  return frame_due(frame, {shape->rate_num(), shape->rate_den()}, Nanos{shape->link_offset()});
+  return registry::due_in(*shape, frame);
 }
 
-std::string TakeNames::source(FlowId flow, std::string_view on_level) const {
+std::string TakeNames::source(FlowId routed, std::string_view on_level) const {
+  const FlowId flow = whole_flow(routed);
   if (flow >= origins_.size() || origins_[flow].source < 0) return kUnknownSource;
   const pb::Catalog::Item& source = catalog_->sources(origins_[flow].source);
-  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, on_level);
+  return source_name(source.name(), levels_[source.shape()], origins_[flow].level, on_level) +
+         channels_suffix(routed);
 }
 
 std::string TakeNames::played(const SalvoResult& salvo, FlowId flow, std::string_view level) const {

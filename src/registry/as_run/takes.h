@@ -17,7 +17,7 @@ bool is_take(const SalvoResult& salvo, const RouteResult& route);
 // Names by a catalog, since a replica that is catching up applies the entries of other editions than its own.
 class TakeNames {
  public:
-  explicit TakeNames(std::shared_ptr<const pb::Catalog> catalog);
+  explicit TakeNames(std::shared_ptr<const registry::Catalog> catalog);
 
   const std::string& destination(const RouteResult& route) const;
   std::string source(FlowId flow, std::string_view on_level) const;
@@ -42,7 +42,7 @@ class TakeNames {
             Item::Line& line) const;
   std::string played(const SalvoResult& salvo, FlowId flow, std::string_view level) const;
 
-  std::shared_ptr<const pb::Catalog> catalog_;
+  std::shared_ptr<const registry::Catalog> catalog_;
   std::vector<std::vector<std::string>> levels_;  // by shape
   std::vector<Origin> origins_;                   // by flow
 };

@@ -60,7 +60,7 @@ std::optional<Search> UnderWay::search_for_moves(Second first) const {
                                                               : std::nullopt;
 }
 
-std::optional<Search> UnderWay::search_for_removals(const pb::Catalog& plant, const Accounts& accounts,
+std::optional<Search> UnderWay::search_for_removals(const registry::Catalog& plant, const Accounts& accounts,
                                                     std::int64_t whole_from) {
   const std::int64_t restart = std::max(whole_from, latest_return(accounts, at_));
   const auto is_heard_since = [&](const Stretch& stretch) {

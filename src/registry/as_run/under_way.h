@@ -4,6 +4,7 @@
 #pragma once
 
 #include "registry/as_run/silences.h"
+#include "registry/state/catalog.h"
 
 namespace fabric::as_run {
 
@@ -22,7 +23,7 @@ class UnderWay {
   // For a log that is whole from `whole_from` until now. A restart may have taken an output off its node with
   // no line. If the plant lacks it, and there may have been a restart since the node's last word, it is taken
   // to have left. This gives the search for a later removal that says otherwise, to be given to `add`.
-  std::optional<Search> search_for_removals(const pb::Catalog& plant, const Accounts& accounts,
+  std::optional<Search> search_for_removals(const registry::Catalog& plant, const Accounts& accounts,
                                             std::int64_t whole_from);
 
   Items first_items() const;  // of those outages, the latest first

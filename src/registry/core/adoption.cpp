@@ -159,6 +159,8 @@ pb::AdoptEntry adoption_of(const Plant& plant, const State& state, const Sitting
   entry.set_dates_locks(true);
   entry.set_heeds_set_back(true);
   entry.set_stops_rejected(true);
+  entry.set_redates_salvos(true);
+  entry.set_notes_copied(true);
   // Dates tell only once a lock's record has gone, since the time may have gone back.
   std::optional<std::map<PlantTime, Revision>> locks;
   const auto is_in_later_sitting = [&](PlantTime asked) {

@@ -6,8 +6,8 @@
 #include <string>
 #include <unordered_map>
 
-#include "control/salvo.h"
 #include "control/steady.h"
+#include "control/timeline.h"
 
 namespace fabric::registry {
 

@@ -14,7 +14,13 @@ struct ForwardedRequest {
   std::optional<Hinted> hinted;
   SteadyTime expires = SteadyTime::max();  // no later than its client is told `unknown`
   ProcessId via = 0;                       // the replica that it came through
-  std::optional<SteadyTime> lined_up;      // since when it has waited at the leader for more than a commit
+
+  // Its client has given up, and would not expect it to start now. Plant time counts too, since a step back
+  // can hide a stall from the steady clock.
+  bool has_expired(SteadyTime now, PlantTime time) const {
+    return now >= expires || request->patience.is_past(time) ||
+           (asked && time - *asked > timing::kRequestLife);
+  }
 };
 
 }  // namespace fabric::registry

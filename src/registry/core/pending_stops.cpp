@@ -15,7 +15,7 @@ bool PendingStops::is_stopping(const Record& salvo) const {
 // to be put back.
 bool PendingStops::may_be_recalled(SalvoKey key) const {
   if (leader_.is_cancelling(key) || undecided_.contains(key)) return true;
-  if (!under_way_.is_locking_any()) return false;
+  if (!under_way_.is_locking_any() && !leader_.queue().holds_lock()) return false;
   if (!met_by_locks_) met_by_locks_ = find_met_by_locks();
   const auto salvo = context_.state.history().record(key);
   return salvo && salvo->result.require_all &&
@@ -24,10 +24,13 @@ bool PendingStops::may_be_recalled(SalvoKey key) const {
            std::ranges::count(salvo->result.routes, TakeState::relayed, &RouteResult::state) != 0));
 }
 
-// The salvos that have a take for a destination whose lock is on its way.
+// The salvos that have a take for a destination whose lock is on its way. One that waits in the queue counts,
+// since it may have been sent before their frames.
 boost::unordered_flat_set<SalvoKey> PendingStops::find_met_by_locks() const {
   boost::unordered_flat_set<SalvoKey> keys;
-  for (const auto& [destination, entries] : under_way_.locking()) {
+  std::vector<DestinationId> destinations = leader_.queue().to_be_locked();
+  for (const auto& [destination, entries] : under_way_.locking()) destinations.push_back(destination);
+  for (const DestinationId destination : destinations) {
     if (destination >= context_.state.destinations()) continue;
     for (const Take& take : context_.state.timeline(destination).takes) keys.insert(take.key);
   }

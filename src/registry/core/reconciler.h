@@ -19,10 +19,10 @@ class Reconciler {
         rescheduler_(context, frames, publisher, reports_, amendments_, stops_),
         settler_(context, under_way, frames, leader, reports_, amendments_, stops_, stranded_),
         withdrawer_(context, frames, publisher, leader, reports_, amendments_, stops_, settler_, stranded_) {
-    leader.is_out_of_order = [this, &under_way](DestinationId id) {
+    leader.set_back.is_out_of_order = [this, &under_way](DestinationId id) {
       return stranded_.is_out_of_order(id, under_way.is_changing(id));
     };
-    leader.may_have_aired = std::bind_front(&StrandedTakes::may_have_aired, &stranded_);
+    leader.set_back.may_have_aired = std::bind_front(&StrandedTakes::may_have_aired, &stranded_);
   }
 
   void on_news() { news_ = true; }

@@ -44,17 +44,21 @@ struct Salvage {
   State state;
   Sittings sittings;
   std::optional<as_run::Moves> moves;  // if the plant file is another
+  StoredLamps lamps;
 };
 
 // Entries not known to be committed count too: any of them may have been acknowledged.
 Salvage salvage(Context& context, const Restored* restored) {
-  Salvage salvaged{.state = State(), .sittings = context.sittings};
+  Salvage salvaged{.state = State(), .sittings = context.sittings, .lamps = context.stored_lamps};
   State& state = salvaged.state;
   Migration migration;
   migration.restore(pieces_of(context.migration.snapshot(context.state)), state);
   for (const auto& bytes : context.log->unapplied()) {
     const Migration::Replayed applied = migration.apply(*bytes, state);
-    if (!applied.entry.has_annex()) salvaged.sittings.apply(applied.entry, applied.revision);
+    if (applied.entry.has_lamps())
+      salvaged.lamps.apply(applied.entry.lamps());
+    else if (!applied.entry.has_annex())
+      salvaged.sittings.apply(applied.entry, applied.revision);
   }
   migration.end(state);
   pb::Unadopted::Log end = end_of_log(context, state);
@@ -238,6 +242,18 @@ void note_lock(const Plant& plant, const State& state, DestinationId id, FrameNu
   }
 }
 
+// What is lost or undone may have given an input's port to a later device, which nothing here would show.
+void doubt_inputs(State& state, PlantTime now) {
+  Settings settings = state.settings();
+  for (const SettingPtr& stored : state.settings().all()) {
+    if (!is_input(*stored)) continue;
+    pb::Setting input = *stored;
+    for (pb::Setting::Value& value : *input.mutable_values()) value.set_doubted(true);
+    settings.put(std::move(input));
+  }
+  state.set_settings(std::move(settings), now);
+}
+
 // A restore cancels a take that has missed, where a recovery gives it a new frame.
 Salvaged wanted_routes(const Context& context, const State& state, bool restoring) {
   Salvaged held{.third_party_locks = *state.third_party_locks(), .settings = state.settings().all()};
@@ -264,7 +280,7 @@ Salvaged held_routes(Context& context, const Restored* restored, bool preview) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
   if (needs_no_node && (preview || context.log->unapplied().empty()))
     return wanted_routes(context, context.state, restored != nullptr);
-  auto [state, sittings, moves] = salvage(context, restored);
+  auto [state, sittings, moves, lamps] = salvage(context, restored);
   if (needs_no_node) return wanted_routes(context, state, restored != nullptr);
   const Timelines own = state.freeze_timelines();
   const Revision last = state.revision();
@@ -290,16 +306,18 @@ Salvaged held_routes(Context& context, const Restored* restored, bool preview) {
 
 log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Restored* restored,
                        log::Beginning beginning) {
-  auto [state, sittings, moves] = salvage(context, restored);
+  auto [state, sittings, moves, lamps] = salvage(context, restored);
   if (moves) recorder.expect_moves(std::move(*moves));
   if (restored != nullptr) {
     const std::set<SalvoKey> spared = cancel_relayed(context, state);
     const SalvoResult salvo = salvo_of(context, state, *restored, spared);
     if (restored->library) state.restore_library(*restored->library);
+    state.set_numbered(with_later_names(restored->numbered, *state.numbered()));
     if (restored->settings) replace_settings(context, state, *restored, salvo.time);
     restore_routes(context, state, *restored, salvo, spared);
     if (restored->locks) restore_locks(state, *restored);
   }
+  doubt_inputs(state, context.time());
 
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);
@@ -307,6 +325,7 @@ log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Resto
   for (const auto& [process, of] : context.gleanings.all()) at_least = std::max(at_least, of.asked_epoch + 1);
   std::vector<std::string> pieces = pieces_of(state.snapshot());
   if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
+  std::ranges::move(lamps.pieces(), std::back_inserter(pieces));
   pieces.push_back(sittings.piece());
   return context.log->start_epoch(context.now, at_least, std::move(pieces), beginning);
 }

@@ -35,6 +35,11 @@ void Registry::on_edition(std::function<void(LocalTime now, const std::string& r
   replica_->adopt = std::move(adopt);
 }
 
+void Registry::on_edition_notice(
+    std::function<void(LocalTime now, ProcessId from, const pb::Control&)> hear) {
+  replica_->hear_notice = std::move(hear);
+}
+
 void Registry::learn_restarts(std::function<PlantTime()> last_restart) {
   replica_->last_restart = std::move(last_restart);
 }
@@ -89,6 +94,16 @@ void Registry::read_status(LocalTime now, StatusCallback done, std::optional<Sal
     done(replica_->status(confirmed, confirmed ? asked : earliest));
   };
   replica_->tracker.confirm(kStatusPatience, std::move(answer), now, sought);
+}
+
+void Registry::await_news(LocalTime now, std::uint64_t seen, std::function<void(LocalTime, bool)> task) {
+  replica_->wake(now);
+  replica_->listeners.await(seen, std::move(task));
+}
+
+void Registry::set_lamps(LocalTime now, const SourceLamps& lamps) {
+  replica_->wake(now);
+  if (replica_->lamps.hear_mixer(lamps)) replica_->listeners.note_news();
 }
 
 const SettingsByKey& Registry::settings(ProcessId node) const {

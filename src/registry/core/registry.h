@@ -38,6 +38,9 @@ class Registry {
   void on_edition(std::function<void(LocalTime now, const std::string& record)> adopt);
   void take_edition(const Plant& plant);
 
+  // For what other replicas say of an edition that is not yet in the log.
+  void on_edition_notice(std::function<void(LocalTime now, ProcessId from, const pb::Control&)> hear);
+
   // When the plant was last known to run its first edition. Those made before that have ended.
   void learn_restarts(std::function<PlantTime()> last_restart);
 
@@ -63,6 +66,12 @@ class Registry {
   // Destinations, sources and processes. Reads that wait together share one snapshot.
   void read_status(LocalTime now, StatusCallback done, std::optional<SalvoKey> sought = {});
   std::shared_ptr<const StatusSnapshot> unconfirmed_status(LocalTime now);
+
+  // Runs the task once there is more news of cuts, locks or lamps than a status had `seen`, or after a short
+  // while with none. Nodes report each cut at once for as long as this keeps being called.
+  void await_news(LocalTime now, std::uint64_t seen, std::function<void(LocalTime, bool has_news)> task);
+
+  void set_lamps(LocalTime now, const SourceLamps& lamps);
 
   // A node's settings, as this replica has them.
   const SettingsByKey& settings(ProcessId node) const;

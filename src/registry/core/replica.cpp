@@ -5,7 +5,6 @@
 
 #include "control/catalog.h"
 #include "control/timing.h"
-#include "plant/prune.h"
 #include "plant/record.h"
 #include "plant/timing.h"
 #include "registry/as_run/recorder.h"
@@ -13,30 +12,35 @@
 #include "registry/core/lineage_reader.h"
 #include "registry/core/names_reader.h"
 #include "registry/core/recovery.h"
+#include "registry/core/timing.h"
 
 namespace fabric::registry {
 namespace {
 
 constexpr Nanos kSameMoment = 2ms;  // reads this close together share a snapshot
 constexpr Nanos kStall = 500ms;
+constexpr Nanos kLongestSleep = 3 * timing::kSettlePeriod / 2;  // after more, others may have taken over
 
 constexpr Nanos kSnapshotPause = 10s;
 constexpr Nanos kTimeToPart = 1s;  // takes wait meanwhile
 
-// Few enough rows to stay in the cache.
-Plant with_shared_flows(Plant plant) {
-  share_flows(plant);
-  return plant;
+std::vector<Nanos> longest_stalls(const Context& context) {
+  std::vector<Nanos> longest(context.plant.processes.size());
+  for (ProcessId id = 0; id < longest.size(); ++id) {
+    for (const Nanos stall : context.lateness.stalls(context.steady(), id))
+      longest[id] = std::max(longest[id], stall);
+  }
+  return longest;
 }
 
 }  // namespace
 
 Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
                  log::Storage& storage, as_run::Options as_run, LocalTime now)
-    : own_plant(with_shared_flows(plant)),
+    : own_plant(plant),
       context{.plant = own_plant,
               .shared_plant = &plant,
-              .catalog = catalog_digest(make_catalog(plant)),
+              .catalog = catalog_digest(plant),
               .self = self,
               .io = io,
               .clock = clock,
@@ -72,7 +76,6 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
     message.set_log(std::move(bytes));
     context.channel.send(to, message);
   });
-  if (context.log->synced() > 0) recorder->note_earlier_run();
   heartbeat_.add_to_report = [this](pb::Report& report) {
     add_to_report(report);
     report.set_open_for(tracker.open_for().count());
@@ -85,25 +88,29 @@ Replica::~Replica() = default;
 // With every link up, so that all replicas find the same.
 Nanos Replica::round_trip() const {
   Paths whole(own_plant);
-  whole.set_measurements({.deviations = deviations_});
+  whole.set_measurements({.ways = ways_});
   return std::max(log::Options().round_trip, Transit(own_plant, whole).longest_round_trip());
 }
 
 // With timeouts that are shorter than the real round trip, no election ever ends.
 void Replica::follow_links() {
   if (std::exchange(paths_version_, paths_.control_version()) == paths_.control_version()) return;
-  if (deviations_ == paths_.measurements().deviations) return;
+  if (ways_ == paths_.measurements().ways) return;
+  for (const ProcessId id : present(own_plant.processes)) {
+    if (const auto way = context.transit.between(context.self, id))
+      context.lateness.set_round_trip(context.steady(), id, 2 * *way);
+  }
   const Nanos before = round_trip();
-  deviations_ = paths_.measurements().deviations;
+  ways_ = paths_.measurements().ways;
   if (const Nanos now = round_trip(); now != before) context.log->set_round_trip(now);
 }
 
 void Replica::take_edition(const Plant& plant) {
   context.reservations.release_removed(plant);
   if (moves_flows(own_plant, plant)) checker_.expect_moves(extra_move_time(own_plant, plant));
-  own_plant = with_shared_flows(plant);
+  own_plant = plant;
   context.shared_plant = &plant;
-  context.catalog = catalog_digest(make_catalog(plant));
+  context.catalog = catalog_digest(plant);
   context.channel.take_edition(plant);
   context.evidence.take_edition();
   context.gleanings.take_edition();
@@ -115,6 +122,7 @@ void Replica::take_edition(const Plant& plant) {
   checker_.take_edition();
   frames_.take_edition();
   publisher_.take_edition();
+  lamps.note_change();
   status_.reset();
   context.log->set_roster(plant.replicas, round_trip());
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {
@@ -128,7 +136,7 @@ void Replica::wake(LocalTime now) {
   context.advance(now);
   context.transit.set_voters(context.log->voters());
   if (context.knows_time()) dated_ = context.earliest_time();
-  if (stalled) tracker.on_stall(away);
+  if (away > kLongestSleep) tracker.on_stall(away);
   if (stalled || !context.log->has_quorum(now, kStall)) context.evidence.note_deafness();
   follow_service();
 }
@@ -146,8 +154,9 @@ LocalTime Replica::poll() {
   }
   context.reservations.set_flooded(rush_.is_flood(context.steady()));
   publisher_.poll();
-  arrivals_.forget_expired(context.steady());
-  leader_.poll();
+  const SteadyTime next_look = leader_.poll();
+  numbering_.poll();
+  lamps.poll(leader_);
   hand_over_if_unfit();
   warn_of_strangers();
   while (!timers.empty() && timers.begin()->first <= context.steady())
@@ -156,9 +165,9 @@ LocalTime Replica::poll() {
   for (const ProcessId silent : drain_watch_.poll(context)) publisher_.probe(silent);
   heartbeat_.set_stored(drain_watch_.stored(context), drain_watch_.unheard());
   LocalTime next = heartbeat_.poll(context.now);
-  const SteadyTime soonest =
-      std::min({tracker.poll(), reconciler_.poll(), poll_annex(), context.steady() + timing::kSettlePeriod});
-  next = std::min(next, context.log->poll(context.now));
+  const SteadyTime soonest = std::min({next_look, tracker.poll(), reconciler_.poll(), poll_annex(),
+                                       context.steady() + timing::kSettlePeriod});
+  next = std::min(next, poll_log());
   next = std::min(next, context.evidence.clock().local(std::min(publisher_.poll(), soonest)));
   follow_service();
   if (in_service_ && context.reservations.catch_up(context.time())) poll_again_ = true;
@@ -175,8 +184,16 @@ LocalTime Replica::poll() {
     tidy_at_.reset();
     context.io.aside(tidy, {});
   }
+  listeners.poll();
   status_.reset();
-  return std::exchange(poll_again_, false) || leader_.has_queue() ? context.now : next;
+  return std::exchange(poll_again_, false) || leader_.has_work() ? context.now : next;
+}
+
+LocalTime Replica::poll_log() {
+  const bool gathers = context.log->leading() && rush_.is_flood(context.steady());
+  if (gathers && context.steady() < next_log_poll_) return context.evidence.clock().local(next_log_poll_);
+  next_log_poll_ = context.steady() + timing::kEntryGather;
+  return context.log->poll(context.now);
 }
 
 SteadyTime Replica::poll_annex() const {
@@ -226,8 +243,14 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .takes = context.evidence.takes(),
           .strains = paths_.strains(),
           .measured = paths_.measurements(),
+          .stalls = longest_stalls(context),
           .overbooked = overbooking_.links(),
-          .unadopted = context.unadopted()});
+          .unadopted = context.unadopted(),
+          .numbered = context.state.numbered(),
+          .numbers = numbering_.numbers(),
+          .lamps = lamps.lit(),
+          .has_stored_lamps = lamps.has_caught_up(),
+          .news = listeners.news()});
   return status_;
 }
 
@@ -273,7 +296,7 @@ void Replica::follow_service() {
   if (std::exchange(in_service_, context.in_service()) || !in_service_) return;
   publisher_.resume();
   context.reservations.touch_all();
-  tracker.on_leading();
+  tracker.forward_all_again();
 }
 
 log::Roster Replica::kept_replicas() const {

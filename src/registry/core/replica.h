@@ -3,13 +3,16 @@
 
 #include <mutex>
 
+#include "base/io/lending_mutex.h"
 #include "control/heartbeat.h"
 #include "registry/as_run/storage.h"
-#include "registry/core/arrival_order.h"
 #include "registry/core/drain_watch.h"
 #include "registry/core/earshot.h"
+#include "registry/core/listeners.h"
+#include "registry/core/panel_numbering.h"
 #include "registry/core/reconciler.h"
 #include "registry/core/request_tracker.h"
+#include "registry/core/shared_lamps.h"
 #include "registry/evidence/chronicle.h"
 #include "registry/evidence/status.h"
 #include "registry/planning/loans.h"
@@ -54,15 +57,19 @@ class Replica final : public log::Application {
 
   Plant own_plant;
   std::function<void(LocalTime now, const std::string& record)> adopt;
+  std::function<void(LocalTime now, ProcessId from, const pb::Control&)> hear_notice;
   std::function<PlantTime()> last_restart;
   std::function<void()> tidy;
   Context context;
   Chronicle chronicle;
+  Listeners listeners{context};
+  SharedLamps lamps{context};
   std::unique_ptr<as_run::Recorder> recorder;
-  std::mutex library_mutex;
+  LendingMutex library_mutex;
   std::shared_ptr<const Library> library = context.state.library();
 
  private:
+  LocalTime poll_log();
   SteadyTime poll_annex() const;
   void follow_edition();
   void stay();
@@ -104,7 +111,7 @@ class Replica final : public log::Application {
   void tally(const pb::Entry& entry, std::size_t changed);
 
   const Paths& paths_;
-  std::vector<Nanos> deviations_ = paths_.measurements().deviations;  // by which the log is timed
+  std::vector<WayFigures> ways_ = paths_.measurements().ways;  // by which the log is timed
   std::uint64_t paths_version_ = 0;
   Heartbeat heartbeat_;
   Rush rush_;
@@ -115,9 +122,10 @@ class Replica final : public log::Application {
   Publisher publisher_{context, rush_};
   Leader leader_{context, under_way_, checker_, frames_, planner_, publisher_};
   Reconciler reconciler_{context, under_way_, frames_, publisher_, leader_};
+  PanelNumbering numbering_{context, leader_};
   Loans loans_;
-  ArrivalOrder arrivals_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
+  SteadyTime next_log_poll_;
   SteadyTime next_hand_over_;
   Earshot earshot_;
   SteadyTime next_warning_;

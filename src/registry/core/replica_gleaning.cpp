@@ -4,6 +4,7 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "plant/record.h"
+#include "registry/as_run/recorder.h"
 #include "registry/core/adoption.h"
 #include "registry/core/replica.h"
 
@@ -29,6 +30,7 @@ void Replica::glean(ProcessId from, const pb::Report& report) {
                       context.evidence.age(from) <= timing::kContact &&
                       holdings_to_adopt(context, from) == nullptr;
   if (leader_.active() && reconciler_.wants_copy_of(from)) ask_holdings(from, false, 0);
+  if (of.ahead_since && context.steady() - *of.ahead_since < kTimeToGlean) recorder->await_node_ahead();
   if (!of.ahead_since && !adopts) return;
   const bool needy = !context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(from) ||
                      shuns(decode(report.era()), context.era()) || context.awaits_adoption(from);
@@ -57,7 +59,9 @@ bool Replica::lacks_holdings(ProcessId process) const {
 
 void Replica::fetch_holdings() {
   for (const auto& [process, of] : context.gleanings.all()) {
-    if (lacks_holdings(process)) ask_holdings(process, false, 0);
+    // An epoch that began without a node's later edition would leave that node ignored for good.
+    const bool edition = of.ahead_since && of.has_routes() && !leaving_;
+    if (edition || lacks_holdings(process)) ask_holdings(process, edition, 0);
   }
 }
 
@@ -101,10 +105,11 @@ bool Replica::is_gleaning() const {
   const auto recent = [&](SteadyTime time, Nanos age) { return context.steady() - time < age; };
   if (gleaned_at_ && recent(*gleaned_at_, kTimeToReportAgain)) return true;
   const bool has_quorum = context.log->has_quorum(context.now, timing::kLease);
+  const bool may_lack_edition = !holds_later_edition();  // or a node that is ahead has nothing to teach it
   return std::ranges::any_of(context.gleanings.all(), [&](const auto& each) {
     const auto& [process, of] = each;
     return lacks_holdings(process) ||
-           (recent(of.heard, timing::kContact) && (!has_quorum || context.is_estranged(process)) &&
+           (recent(of.heard, timing::kContact) && (!has_quorum || (may_lack_edition && of.has_routes())) &&
             of.ahead_since && recent(*of.ahead_since, kTimeToGlean));
   });
 }

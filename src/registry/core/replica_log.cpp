@@ -20,7 +20,12 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (!entry.parse(committed.data)) throw FormatError();
   if (Migration::is_old(entry->format())) return replay(committed.data);
   if (context.migration.end(context.state)) on_state_replaced();
+  if (entry->has_lamps()) {
+    context.stored_lamps.apply(entry->lamps());
+    return lamps.note_change();
+  }
   void_if_flawed(*entry, context.state);
+  if (context.state.revision() == 0 && context.log->serving()) recorder->note_founding();
   recorder->expect_entry(*entry, context.state);
   const std::vector<DestinationId> changed = context.state.apply(*entry);
   recorder->on_entry();
@@ -41,6 +46,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (entry->salvo().orders_size() + entry->salvo().settings_size() > 0 || entry->has_cancel())
     context.used_off_timelines = context.state.revision();
   if (entry->salvo().has_intent()) publish_library();
+  if (entry->salvo().has_intent() || entry->has_number_names()) listeners.note_news();
   if (entry->has_catalog() || !context.same_plant()) leave_service();
   if (in_service_) {
     publisher_.push(*entry, changed);
@@ -84,9 +90,13 @@ log::SnapshotPieces Replica::snapshot() {
   if (std::exchange(tidy_again_, false)) tidy_at_ = context.steady() + kTimeToLetGo;
   return [own = context.migration.snapshot(context.state),
           annexed = context.annex != nullptr ? context.annex->snapshot() : nullptr,
-          last = std::optional(context.sittings.piece())]() mutable {
+          lit = context.stored_lamps.pieces(), last = std::optional(context.sittings.piece())]() mutable {
     auto piece = own();
     if (!piece && annexed) piece = annexed();
+    if (!piece && !lit.empty()) {
+      piece = std::move(lit.back());
+      lit.pop_back();
+    }
     return piece ? piece : std::exchange(last, std::nullopt);
   };
 }
@@ -94,6 +104,8 @@ log::SnapshotPieces Replica::snapshot() {
 void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const std::string> pieces) {
   context.migration.restore(pieces, context.state);
   context.sittings.restore(pieces);
+  context.stored_lamps.restore(pieces);
+  lamps.note_change();
   if (context.annex != nullptr) context.annex->restore(pieces);
   on_state_replaced();
   if (!tidy || pieces.empty()) return;
@@ -104,7 +116,10 @@ void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const s
 void Replica::on_leading(LocalTime /*now*/, bool leading) {
   spdlog::info("this replica {}", leading ? "leads" : "no longer leads");
   follow_replay();
-  leading ? tracker.on_leading() : leader_.on_deposed();
+  if (!leading) {
+    leader_.on_deposed();
+    tracker.forward_all_again();  // that emptied the queue, and a hand-over may fail and leave it the lead
+  }
   poll_again_ = true;
 }
 

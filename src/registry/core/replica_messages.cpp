@@ -53,6 +53,8 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     if (!context.log->has_vote(from) && !message->has_edition()) publisher_.offer_edition(from);
   } else if (message->has_edition() && replica) {
     on_offer(message->edition());
+  } else if ((message->has_coming_edition() || message->has_edition_built()) && replica) {
+    if (hear_notice) hear_notice(context.now, from, *message);
   } else if (message->has_annex() && replica) {
     if (context.annex != nullptr) context.annex->on_message(message->annex());
   } else if (message->has_as_run() && replica) {
@@ -72,6 +74,10 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     glean(from, message->report());
   } else if (message->has_request()) {
     on_request(from, message->request());
+  } else if (message->has_ready()) {
+    leader_.on_ready(from, message->ready());
+  } else if (message->has_lamps() && replica) {
+    if (lamps.hear_replica(message->lamps())) listeners.note_news();
   } else if (message->has_hearsay() && replica) {
     reconciler_.on_hearsay(from, message->hearsay());
   } else if (message->has_hint() && replica) {
@@ -86,6 +92,7 @@ void Replica::on_leaders_hints(ProcessId leader, const pb::Hint& notice) {
   Plan plan = planner_.survey(request);
   plan.result.time = decode_time(notice.not_before());
   plan.seconding = true;
+  plan.round = notice.round();
   publisher_.hint(notice.key(), request, plan);
 }
 
@@ -107,10 +114,13 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   pb::Control answer;
   if (context.evidence.hear(from, report, *answer.mutable_grant())) {
     check_history(from);
+    if (!report.observations().empty()) listeners.note_news();
     if (report.asked_epoch() > context.log->epoch()) context.evidence.estrange(from, report.asked_epoch());
     context.standby.on_report(context, from, report.standby());
     const Nanos way = context.transit.between(context.self, from).value_or(0ns);
     context.lateness.hear(context.steady(), from, report, 2 * way);
+    context.doubts.hear(context.steady(), from, report, context.lateness.of_node(context.steady(), from));
+    context.doubts.follow(context.steady(), paths_);
     reconciler_.on_news();
     if (in_service_) context.reservations.on_report(report);
     recorder->outages().on_report(from, report);
@@ -121,6 +131,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   const bool has_quorum =
       in_service_ && context.log->keeps_up() && context.log->has_quorum(context.now, timing::kQuorumAge);
   answer.mutable_grant()->set_lease(has_quorum);
+  answer.mutable_grant()->set_wants_cuts(listeners.any());
   if (context.clock.locked()) {
     if (context.log->leader() == context.self) shared_time_ = context.clock.founded();
     answer.mutable_grant()->set_time(epoch_ns(context.time()));
@@ -170,8 +181,7 @@ void Replica::on_request(ProcessId from, const pb::Request& message) {
     forwarded.expires = *expires;
     forwarded.via = from;
     forwarded.hinted = planner_.as_heard(from, message);
-    for (const ForwardedRequest& ready : arrivals_.admit(std::move(forwarded), message.after()))
-      leader_.consider(ready);
+    leader_.consider(std::move(forwarded), message.after());
   }
 }
 

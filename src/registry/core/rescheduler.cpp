@@ -10,7 +10,7 @@
 namespace fabric::registry {
 
 bool Rescheduler::is_present(FlowId flow) const {
-  if (flow >= context_.plant.flows.size() || context_.plant.flows[flow].removed) return false;
+  if (!context_.plant.has_flow(flow) || context_.plant.flows[flow].removed) return false;
   const ProcessId sender = context_.plant.flows[flow].node;
   return !context_.evidence.silent_for(sender, timing::kContact) &&
          !context_.evidence.of(sender).reports_absent(flow);
@@ -20,8 +20,9 @@ bool Rescheduler::is_present(FlowId flow) const {
 Nanos Rescheduler::patience(FlowId flow, const Destination& destination) const {
   const Nanos usual =
       is_present(flow) ? timing::starvation_if_present(destination.link_offset) : timing::kStarvation;
-  if (flow >= context_.plant.flows.size() || !context_.plant.is_open_spare(flow)) return usual;
-  const Nanos to_wake = time_to_wake(context_, flow, destination.rate) + destination.link_offset;
+  if (!context_.plant.has_flow(flow) || !context_.plant.is_open_spare(flow)) return usual;
+  const Nanos to_wake =
+      time_to_wake(context_, flow, destination.rate) + destination.times().longest_from(context_.time());
   return std::max(usual, to_wake + timing::kStarvation / 4);
 }
 

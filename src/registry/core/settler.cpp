@@ -44,6 +44,7 @@ void Settler::settle() {
       if (const ReportedTake reported = reports_.of(slice[done], take); reported.report != nullptr) {
         settle.add_reported(settle.entries_size());
         *settle.add_reports() = *reported.report;
+        settle.set_trusts_from(true);
       }
       settle.add_destinations(slice[done]);
       settle.add_entries(take.entry);

@@ -25,8 +25,8 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
   for (const auto& [id, cause] : salvo.closed_by) closing.push_back(id);
   // However slow the plant, a lock does not leave a take to cut this long after it.
   const PlantTime reachable = std::min(frames_.earliest(closing), context_.time() + timing::kLease);
-  const bool whole =
-      salvo.closes_whole && !has_partly_aired(salvo.result) && !is_handed_over(salvo.result, context_.time());
+  const bool whole = salvo.closes_whole && !has_partly_aired(salvo.result) &&
+                     !aired_before_its_locks(salvo) && !is_handed_over(salvo.result, context_.time());
   const bool overdue = context_.steady() - awaited_since > timing::kContact;
   const bool in_time = is_still_stoppable(salvo, closing);
   const bool can_wait = !whole || salvo.result.routes.size() == 1 || can_wait_whole(salvo);
@@ -86,6 +86,19 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
   entry.mutable_amend()->set_key(salvo.key);
   entry.mutable_amend()->set_whole(whole);
   amendments_.propose(entry);
+}
+
+// Whether a node says that some of it was on air before the first of them can have been sent. After a
+// recovery or a spell without a quorum, the log may not say so yet.
+bool Withdrawer::aired_before_its_locks(const Record& salvo) const {
+  const auto lock = salvo.locks.empty() ? nullptr : context_.state.history().record(salvo.locks.front());
+  return lock && std::ranges::any_of(salvo.result.routes, [&](const RouteResult& route) {
+           if (!is_pending(route.state) || route.destination == kNoDestination) return false;
+           const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
+           return take != nullptr && has_aired(reports_.of(route.destination, *take).state) &&
+                  due_at(context_.plant.destinations[route.destination], take->frame) + timing::kRequestLife <
+                      lock->result.asked;
+         });
 }
 
 // Whether a whole salvo can wait for a silent node, which may have aired it. It cannot once any part is still

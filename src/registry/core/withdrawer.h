@@ -33,6 +33,7 @@ class Withdrawer {
   static constexpr std::size_t kConfirmationsAtOnce = 4'096;
 
   void close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited);
+  bool aired_before_its_locks(const Record& salvo) const;
   bool can_wait_whole(const Record& salvo) const;
   void hold_supported(DestinationId id, const Take& undecided);
   bool is_still_stoppable(const Record& salvo, std::vector<DestinationId> stopped);

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "plant/change.h"
+#include "plant/timing.h"
 #include "registry/diagnosis/laggards.h"
+#include "registry/diagnosis/scope.h"
 
 namespace fabric::diagnosis {
 namespace {
@@ -57,7 +59,7 @@ Route starting_route(const Plant& running, const Plant& next, const StatusSnapsh
   Route route;
   for (const Level& level : destination.levels) {
     const std::size_t same = std::ranges::find(had, level.name, &Level::name) - had.begin();
-    const bool stays = same < had.size() && can_feed(had[same].format, level.format) &&
+    const bool stays = same < had.size() && is_same_signal(had[same].format, level.format) &&
                        is_flow(wanted[same]) && !next.flows[wanted[same]].removed;
     route.push_back(stays ? wanted[same] : kNoFlow);
   }
@@ -102,10 +104,67 @@ std::string refuse_first_routes_on_drained(const Plant& running, const Plant& ne
   return refuse_first_routes(running, next, status, with_routers_back);
 }
 
+// The most that some flows could add to any one link: all of them, in both planes.
+class MovedLoad {
+ public:
+  explicit MovedLoad(const Plant& plant) : plant_(plant), counted_(plant.flows.size()) {}
+
+  void add(const auto& flows) {
+    for (const FlowId flow : flows) {
+      if (!is_flow(flow) || counted_[whole_flow(flow)]) continue;
+      counted_[whole_flow(flow)] = true;
+      bit_rate_ += std::ssize(kPlanes) * trunk_bit_rate(plant_.flows[flow].format);
+    }
+  }
+  std::int64_t bit_rate() const { return bit_rate_; }
+
+ private:
+  const Plant& plant_;
+  std::vector<bool> counted_;
+  std::int64_t bit_rate_ = 0;
+};
+
+// Links' room is known by the paths that flows take. A judgement keeps off a router that the registry does
+// not hear, though flows may still pass it.
+bool avoids_a_working_router(const StatusSnapshot& status, const std::vector<bool>& off,
+                             std::span<const std::int64_t> links_up) {
+  const auto is_up = [&](const Port& port) {
+    return port.link >= links_up.size() || links_up[port.link] != 0;
+  };
+  return std::ranges::any_of(present(status.plant().processes), [&](ProcessId id) {
+    const Process& process = status.plant().processes[id];
+    return process.role == Role::router && off[id] && !status.is_drained(id) &&
+           std::ranges::any_of(process.ports, is_up);
+  });
+}
+
+// Unset if every route must be tried. It adds each that it lets through to `load`.
+Concerns narrow(const Plant& next, const StatusSnapshot& status, Scope scope, std::int64_t room,
+                const std::shared_ptr<MovedLoad>& load) {
+  const Plant& running = status.plant();
+  if (!delta(running.links, next.links).empty() && has_laggards(status))
+    return {};  // their paths are their own
+  // The scope does not know the paths that an undrain would bring back.
+  if (!status.contents().drains->names.empty()) return {};
+  const bool has_routes = !scope.is_empty();
+  Concerns concerns = [&status, scope = std::move(scope), load](DestinationId id, const Timeline& timeline) {
+    const registry::PossibleRoutes possible = status.possible_routes(id, timeline);
+    if (!scope.has(possible)) return false;
+    for (const Route& route : possible.all()) load->add(route);
+    return true;
+  };
+  const registry::Timelines& timelines = status.contents().timelines;
+  for (DestinationId id = 0; has_routes && id < timelines.size(); ++id) concerns(id, *timelines[id]);
+  for (DestinationId id = running.destinations.size(); id < next.destinations.size(); ++id)
+    load->add(starting_route(running, next, status, id));
+  // Half is left for the takes that come before the change is committed.
+  return load->bit_rate() == 0 || load->bit_rate() <= room / 2 ? concerns : Concerns();
+}
+
 }  // namespace
 
 Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot& status,
-                  std::span<const std::int64_t> links_up) {
+                  std::span<const std::int64_t> links_up, std::int64_t room) {
   const std::vector<bool> off = out_of_service(running, status);
   std::vector<std::int64_t> without_added(links_up.begin(), links_up.end());
   without_added.resize(next.links.size(), 0);
@@ -137,8 +196,17 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
     return cause.empty() ? once_undrained(id, route) : cause;
   };
   const Admit by_laggards = admit_by_laggards(status, links_up, next, std::nullopt);
-  Harm harm = judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards), *mended,
-                           admit_by_both(admit_mended, by_laggards));
+  const Remainder mended_before(running, status.contents().measured, drained(running, status));
+  const auto load = std::make_shared<MovedLoad>(next);
+  Scope scope(running, next, {{before, *meanwhile}, {before, *after}, {mended_before, *mended}});
+  const bool affects_none = scope.is_empty();
+  const Concerns concerns =
+      narrow(next, status, std::move(scope), avoids_a_working_router(status, off, links_up) ? 0 : room, load);
+  Harm harm =
+      judge_routes(running, status, links_up, *after, admit_by_both(admit, by_laggards), *mended,
+                   admit_by_both(admit_mended, by_laggards), room == kTryEveryRoute ? Concerns() : concerns);
+  if (concerns && affects_none) harm.judge_later = nullptr;
+  if (concerns) harm.room_needed = std::bind_front(&MovedLoad::bit_rate, load);
   if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *after);
   if (harm.objection.empty()) harm.objection = refuse_first_routes(running, next, status, *mended);
   if (harm.objection.empty() && !status.contents().drains->names.empty())

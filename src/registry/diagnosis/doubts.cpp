@@ -9,8 +9,11 @@ using registry::describe_unadopted;
 
 bool could_play(const Plant& plant, const Process& node, const Flow& flow) {
   return std::ranges::any_of(node.destinations, [&](DestinationId id) {
-    return std::ranges::any_of(plant.destinations[id].levels,
-                               [&](const Level& level) { return can_feed(flow.format, level.format); });
+    return std::ranges::any_of(plant.destinations[id].levels, [&](const Level& level) {
+      // A channel map lets any sound feed any other.
+      return (flow.format.essence == Essence::audio && level.format.essence == Essence::audio) ||
+             can_feed(flow.format, level.format);
+    });
   });
 }
 
@@ -50,11 +53,15 @@ std::string drain_touches_unadopted(const StatusSnapshot& status, ProcessId proc
 std::string change_touches_unadopted(const StatusSnapshot& status, const Plant& next, bool force) {
   const Plant& running = status.plant();
   const auto flow_goes = [&](FlowId flow) { return next.flows[flow].removed; };
-  const auto destination_goes = [&](DestinationId id) { return next.destinations[id].removed; };
+  // A shorter link offset may be too short for what it plays.
+  const auto is_at_risk = [&](DestinationId id) {
+    return next.destinations[id].removed ||
+           next.destinations[id].link_offset < running.destinations[id].link_offset;
+  };
   for (const ProcessId id : status.contents().unadopted) {
     if (force && next.processes[id].removed) continue;
     const Process& node = running.processes[id];
-    if (std::ranges::any_of(node.destinations, destination_goes))
+    if (std::ranges::any_of(node.destinations, is_at_risk))
       return describe_unadopted(node, "its destinations may be in use or locked");
     if (!force && std::ranges::any_of(node.flows, flow_goes))
       return describe_unadopted(node, "its senders may be enabled");

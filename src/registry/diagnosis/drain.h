@@ -14,7 +14,11 @@ struct Harm {
   // needs the plants and the status that were judged.
   std::function<std::string(DestinationId, const Timeline&)> judge_later;
 
-  // Likewise for takes to third parties, which are on no timeline.
+  // Of a change that was judged only for the routes that it affects: how much every link must still have to
+  // spare.
+  std::function<std::int64_t()> room_needed;
+
+  // As `judge_later`, for takes to third parties, which are on no timeline.
   std::function<std::string(std::span<const ThirdParty>)> judge_third_parties;
 };
 

@@ -3,6 +3,7 @@
 #include "plant/describe.h"
 #include "registry/diagnosis/inputs.h"
 #include "registry/diagnosis/scene.h"
+#include "registry/diagnosis/timing.h"
 
 namespace fabric::diagnosis {
 namespace {
@@ -11,8 +12,6 @@ using registry::Event;
 using registry::kFirstContact;
 using registry::Topic;
 
-constexpr Nanos kBefore = 10min;
-constexpr Nanos kAfter = 5s;
 constexpr std::int64_t kWideBoundNs = 8'000;  // two narrower ones always play together
 constexpr std::size_t kMaxHappenings = 30;
 
@@ -54,17 +53,17 @@ struct Teller {
                  : "";
     }
     if (topic == Topic::length)
-      return links.contains(event.id) ? describe_length(plant, event.id, Nanos{event.after}) : "";
-    if (topic == Topic::spared) return {};
+      return links.contains(event.id / 2) ? describe_length(plant, event.id, Nanos{event.after}) : "";
+    if (topic == Topic::jitter || topic == Topic::loss || topic == Topic::rate)
+      return {};  // findings give these
     if (topic == Topic::input) {
       const InputTrouble trouble = InputTrouble::unpack(event.after);
       const bool news =
           trouble.fault != InputFault::none && trouble.fault != InputTrouble::unpack(event.before).fault;
-      return news && std::ranges::count(route, event.id) != 0 ? explain_input(plant, event.id, trouble).cause
-                                                              : "";
+      return news && uses_flow(route, event.id) ? explain_input(plant, event.id, trouble).cause : "";
     }
     if (topic == Topic::flow) {
-      return std::ranges::count(route, event.id) == 0
+      return !uses_flow(route, event.id)
                  ? ""
                  : describe_flow(plant, event.id) + (on ? " came back" : " went absent");
     }
@@ -100,7 +99,8 @@ std::vector<Happening> happenings(const Plant& plant, const registry::Annals& an
   for (std::size_t topic = 0; topic < registry::kTopics; ++topic) {
     const registry::Annals::Events& events = annals.events[topic];
     for (std::size_t at = events.first(); at < events.end(); ++at) {
-      if (events[at].time < time - kBefore || events[at].time > time + kAfter) continue;
+      if (events[at].time < time - timing::kHappenedBefore || events[at].time > time + timing::kHappenedAfter)
+        continue;
       if (Topic(topic) == Topic::process && events[at].time < annals.complete_from + kFirstContact) continue;
       std::string text = teller.tell(static_cast<Topic>(topic), events[at]);
       if (!text.empty()) told.push_back({events[at].time, std::move(text)});

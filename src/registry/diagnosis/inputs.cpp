@@ -4,13 +4,12 @@
 
 #include "plant/describe.h"
 #include "plant/in_step.h"
+#include "registry/diagnosis/timing.h"
 
 namespace fabric::diagnosis {
 namespace {
 
 using Words = std::pair<std::string, std::string>;  // what it does, and what to do
-
-constexpr std::chrono::milliseconds kLongestBuffer = 2s;
 
 std::string on_air(const std::string& edit) {
   return fmt::format("set {} in the plant file and run `fabric apply`, which takes effect on air", edit);
@@ -46,8 +45,8 @@ Words mistimed(const Flow& flow, bool early, std::chrono::milliseconds amount) {
       "comes up to {} {}, and its input_buffer is {}", describe_amount(amount),
       early ? "ahead of the rest of its source, or of real time" : "late", describe_ms(flow.input_buffer));
   const std::string steady = "make the sender keep to real time, with picture and sound together";
-  if (amount > kLongestBuffer) return {cause, steady};
-  const std::int64_t enough = std::min(amount + amount / 2, kLongestBuffer).count();
+  if (amount > timing::kLongestAdvisedBuffer) return {cause, steady};
+  const std::int64_t enough = std::min(amount + amount / 2, timing::kLongestAdvisedBuffer).count();
   return {cause, fmt::format("{}; or {}", on_air(fmt::format("the source's input_buffer = \"{}ms\"", enough)),
                              steady)};
 }
@@ -57,9 +56,29 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
   switch (trouble.fault) {
     case InputFault::wrong_picture: {
       const SentPicture sent = SentPicture::unpack(detail);
+      if (flow.format.codec == Codec::h264)
+        return wrong_format(flow, fmt::format("{}x{}", sent.width, sent.height));
       return wrong_format(flow, fmt::format("{}x{}{} {}-bit", sent.width, sent.height,
                                             sent.interlaced ? 'i' : 'p', sent.depth));
     }
+    case InputFault::not_intra:
+      return {"has frames that are not IDR pictures, so it cannot be cut on every frame and is refused",
+              "set its encoder to intra-only, as with ffmpeg's -g 1; it then plays by itself"};
+    case InputFault::no_parameter_sets:
+      return {"has not sent the SPS and PPS that its frames need, so no receiver could decode them",
+              "have its sender repeat them with each frame, as with ffmpeg's -bsf:v h264_mp4toannexb "
+              "or rtph264pay's config-interval=-1"};
+    case InputFault::oversized_frame:
+      return {
+          fmt::format("has frames that need up to {} Mbit/s, but the source takes {}, so they are dropped",
+                      detail, describe(flow.format)),
+          fmt::format("limit each frame at its encoder, as with ffmpeg's -maxrate {} -bufsize {}; or raise "
+                      "max_bit_rate, at the source and its destinations",
+                      flow.format.max_bit_rate, 8 * flow.format.rated_frame_bytes())};
+    case InputFault::malformed_frame:
+      return {fmt::format("has frames that are not one whole {} picture each, so they are dropped",
+                          names_of(flow.format.codec).title),
+              "check its sender's codec, and that it sends each picture under one timestamp"};
     case InputFault::wrong_sampling:
       return {
           "comes with another sampling or depth, such as RGB or 4:2:0, but the fabric carries only 4:2:2",
@@ -137,7 +156,7 @@ Finding explain_input(const Plant& plant, FlowId flow, InputTrouble trouble) {
 }
 
 Finding explain_out_of_step(const Plant& plant, std::span<const FlowId> route, std::size_t level) {
-  const auto is_known = [&](FlowId flow) { return flow < plant.flows.size(); };
+  const auto is_known = [&](FlowId flow) { return plant.has_flow(flow); };
   const std::string cause =
       "nothing shows that it is in step with what is played with it, and one of the two is a foreign stream";
   const FlowId marked = route[level];

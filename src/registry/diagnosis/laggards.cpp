@@ -47,7 +47,7 @@ class JoinTracer {
     const Destination& destination = plant_.destinations[id];
     Outcome outcome;
     std::vector<Transits> flows;
-    for (const FlowId flow : route) {
+    for (const FlowId flow : whole_flows(route)) {
       if (!is_flow(flow)) continue;
       Transits& transits = flows.emplace_back(Transits{flow});
       for (const Plane plane : kPlanes) {
@@ -164,6 +164,8 @@ Admit admit_by_laggards(const StatusSnapshot& status, std::span<const std::int64
       &Trial::object_to,
       std::make_shared<Trial>(Trial{running, std::move(laggards), std::move(before), std::move(after)}));
 }
+
+bool has_laggards(const StatusSnapshot& status) { return !find_laggards(status).empty(); }
 
 Admit admit_by_both(Admit first, Admit second) {
   return [first = std::move(first), second = std::move(second)](DestinationId id, const Route& route) {

@@ -14,6 +14,8 @@ namespace fabric::diagnosis {
 Admit admit_by_laggards(const StatusSnapshot& status, std::span<const std::int64_t> links_up,
                         const Plant& next, std::optional<ProcessId> stopped);
 
+bool has_laggards(const StatusSnapshot& status);
+
 // The objection of `first`, or if that admits the route, of `second`.
 Admit admit_by_both(Admit first, Admit second);
 

@@ -24,8 +24,8 @@ std::string left_on_failing_plane(const Observation& seen, const Route& route, P
 
 // Sound that is muted already loses nothing more.
 std::optional<std::string> unless_muted(std::optional<std::string> cause, const Remainder& before,
-                                        const Remainder& after, const Route& route) {
-  if (!cause || !cause->empty() || !after.mutes(route) || before.mutes(route)) return cause;
+                                        const Remainder& after, DestinationId id, const Route& route) {
+  if (!cause || !cause->empty() || !after.mutes(id, route) || before.mutes(id, route)) return cause;
   return "its sound would be muted, since the max_asymmetry of the links that are left cannot prove two "
          "clocks";
 }
@@ -75,7 +75,7 @@ Apart apart(const StatusSnapshot& status) {
 
 Remainder::Remainder(const Plant& plant, const Measurements& measured, std::vector<bool> off,
                      std::span<const std::int64_t> links_up, const Apart& apart, std::size_t first_newcomer)
-    : plant_(plant), paths_(plant), admission_(plant, paths_), off_(std::move(off)) {
+    : plant_(plant), paths_(plant), off_(std::move(off)) {
   off_.resize(plant.processes.size());
   for (LinkId id = 0; id < plant.links.size(); ++id) {
     const bool up = id >= links_up.size() || links_up[id] != 0;
@@ -96,9 +96,10 @@ std::string Remainder::admit(DestinationId destination, const Route& route) {
     return fmt::format(R"(its source "{}" comes from "{}")", plant_.source_of(flow).name,
                        name(plant_.flows[flow].node));
   }
-  std::string refusal = admission_.check(destination, route).refusal;
+  if (!admission_) admission_.emplace(plant_, paths_);
+  std::string refusal = admission_->check(destination, route).refusal;
   for (FlowId flow : route) {
-    if (refusal.empty()) admission_.reserve(destination, flow, Use::playing);
+    if (refusal.empty()) admission_->reserve(destination, flow, Use::playing);
   }
   return refusal;
 }
@@ -115,14 +116,16 @@ PlaneSet Remainder::planes(DestinationId destination, const Route& route) const 
   return {brings(Plane::red), brings(Plane::blue)};
 }
 
-bool Remainder::mutes(const Route& route) const {
-  return has_clocks_too_wide(plant_, route, [this](ProcessId node) {
-    if (!ranking_) ranking_.emplace(plant_);
-    const auto [bound, added] = bounds_.try_emplace(node);
-    if (added)
-      bound->second = clock::least_bound(plant_, paths_, *ranking_, node, std::mem_fn(&Link::max_asymmetry));
-    return bound->second;
-  });
+bool Remainder::mutes(DestinationId destination, const Route& route) const {
+  return has_clocks_too_wide(
+      plant_, route, plant_.destinations[destination].tolerance, [this](ProcessId node) {
+        if (!ranking_) ranking_.emplace(plant_);
+        const auto [bound, added] = bounds_.try_emplace(node);
+        if (added)
+          bound->second =
+              clock::least_bound(plant_, paths_, *ranking_, node, std::mem_fn(&Link::max_asymmetry));
+        return bound->second;
+      });
 }
 
 void Remainder::find_quorum(const Apart& apart, std::size_t first_newcomer) {
@@ -159,11 +162,11 @@ std::vector<bool> Remainder::reach(ProcessId from) const {
 
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
                   const Remainder& after, const Admit& admit, const Remainder& after_mended,
-                  const Admit& admit_mended) {
+                  const Admit& admit_mended, const Concerns& concerns) {
   const auto mended = std::make_shared<Remainder>(plant, status.contents().measured, drained(plant, status));
   const auto if_mended = [mended, admit_mended, &after_mended](DestinationId id, const Route& route) {
     return mended->admit(id, route).empty()
-               ? unless_muted(admit_mended(id, route), *mended, after_mended, route)
+               ? unless_muted(admit_mended(id, route), *mended, after_mended, id, route)
                : std::nullopt;
   };
   Remainder before(plant, status.contents().measured, out_of_service(plant, status), links_up, apart(status));
@@ -171,6 +174,7 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   std::size_t lost = 0;
   const registry::Timelines& timelines = status.contents().timelines;
   for (DestinationId id = 0; id < timelines.size(); ++id) {
+    if (concerns && !concerns(id, *timelines[id])) continue;
     bool loses = false;
     bool weakens = false;
     for (const Route& route : status.possible_routes(id).all()) {
@@ -178,7 +182,7 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
       // Every route counts once faults are mended, for then they share the links again.
       const std::optional<std::string> once_mended = if_mended(id, route);
       std::optional<std::string> judged =
-          plays ? unless_muted(admit(id, route), before, after, route) : once_mended;
+          plays ? unless_muted(admit(id, route), before, after, id, route) : once_mended;
       if (judged && judged->empty() && once_mended) judged = once_mended;
       if (!judged) continue;
       const PlaneSet had = before.planes(id, route);
@@ -199,13 +203,14 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
   // Routes that have gone since still hold their capacity. That may refuse a route, but must not excuse one.
   const auto empty = std::make_shared<Remainder>(plant, status.contents().measured,
                                                  out_of_service(plant, status), links_up, apart(status));
-  harm.judge_later = [&plant, &after, &status, empty, admit, if_mended](DestinationId id,
-                                                                        const Timeline& timeline) {
+  harm.judge_later = [&plant, &after, &status, empty, admit, if_mended, concerns](DestinationId id,
+                                                                                  const Timeline& timeline) {
+    if (concerns && !concerns(id, timeline)) return std::string();
     const std::vector<Route> judged = status.possible_routes(id).all();
     for (const Route& route : status.possible_routes(id, timeline).all()) {
       if (std::ranges::count(judged, route) != 0) continue;
       const auto cause = empty->admit(id, route).empty()
-                             ? unless_muted(admit(id, route), *empty, after, route)
+                             ? unless_muted(admit(id, route), *empty, after, id, route)
                              : if_mended(id, route);
       if (cause && !cause->empty()) return loss_of(plant.destinations[id], *cause);
     }

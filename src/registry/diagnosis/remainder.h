@@ -30,13 +30,16 @@ class Remainder {
             std::span<const std::int64_t> links_up, const Apart& apart,
             std::size_t first_newcomer = kMaxProcesses);  // replicas from there on have no vote yet
 
+  const Plant& plant() const { return plant_; }
+  const Paths& paths() const { return paths_; }
   bool has_quorum() const { return !in_touch_.empty(); }
   bool is_in_touch(ProcessId process) const { return has_quorum() && in_touch_[process]; }
 
   // Why the route could not play, or nothing. One that can keeps its capacity from those checked later.
   std::string admit(DestinationId destination, const Route& route);
   PlaneSet planes(DestinationId destination, const Route& route) const;  // that would bring it in time
-  bool mutes(const Route& route) const;  // since the stated asymmetries cannot prove its clocks
+  // Whether the stated asymmetries cannot prove its clocks.
+  bool mutes(DestinationId destination, const Route& route) const;
 
  private:
   void find_quorum(const Apart& apart, std::size_t first_newcomer);
@@ -44,7 +47,7 @@ class Remainder {
 
   const Plant& plant_;
   Paths paths_;
-  Admission admission_;
+  std::optional<Admission> admission_;  // made for the first route
   std::vector<bool> off_;
   std::vector<bool> in_touch_;  // with a majority of replicas; empty if there is none
   mutable std::optional<clock::Ranking> ranking_;
@@ -54,11 +57,13 @@ class Remainder {
 // As Remainder::admit, or nothing at all for a route that is not to be judged.
 using Admit = std::function<std::optional<std::string>(DestinationId, const Route&)>;
 
-// Tries every route that may play. One that a fault has stopped must be able to play again, so it is
-// tried with `admit_mended`, for which every link and all but the drained processes work. They must keep
-// `after` and `after_mended` alive.
+using Concerns = std::function<bool(DestinationId, const Timeline&)>;
+
+// Tries every route that may play, or those of the destinations that it `concerns`. One that a fault has
+// stopped must be able to play again, so it is tried with `admit_mended`, for which every link and all but
+// the drained processes work. They must keep `after` and `after_mended` alive.
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
                   const Remainder& after, const Admit& admit, const Remainder& after_mended,
-                  const Admit& admit_mended);
+                  const Admit& admit_mended, const Concerns& concerns = {});
 
 }  // namespace fabric::diagnosis

@@ -6,15 +6,12 @@
 #include "plant/readiness.h"
 #include "plant/timing.h"
 #include "registry/diagnosis/inputs.h"
+#include "registry/diagnosis/timing.h"
 
 namespace fabric::diagnosis {
 namespace {
 
 using registry::Topic;
-
-constexpr Nanos kReportLag = 400ms;  // an input's trouble is reported within this, and lasts for longer
-
-std::string_view name_of(Plane plane) { return plane == Plane::red ? "red" : "blue"; }
 
 }  // namespace
 
@@ -24,10 +21,13 @@ std::string describe_bound(std::int64_t nanoseconds) {
                      static_cast<double>(std::max<std::int64_t>(nanoseconds, 2'000)) / 1e3);
 }
 
-std::string describe_length(const Plant& plant, LinkId link, Nanos deviation) {
-  const Nanos stated = (plant.links[link].a_to_b.steady + plant.links[link].b_to_a.steady) / 2;
-  return fmt::format("the link {} measures {} each way on average, and the plant file states {}",
-                     describe_link(plant, link), describe_ms(stated + deviation), describe_ms(stated));
+std::string describe_length(const Plant& plant, std::size_t way, Nanos excess) {
+  const Link& link = plant.links[way / 2];
+  const bool forward = way % 2 == 0;
+  const Nanos stated = (forward ? link.a_to_b : link.b_to_a).steady;
+  return fmt::format("the link {} measures {} toward \"{}\", and the plant file states {}",
+                     describe_link(plant, way / 2), describe_ms(std::max(stated + excess, 0ns)),
+                     plant.processes[forward ? link.b : link.a].name, describe_ms(stated));
 }
 
 Scene::Scene(const Plant& plant, const registry::Annals& annals, const Destination& destination,
@@ -40,14 +40,26 @@ Scene::Scene(const Plant& plant, const registry::Annals& annals, const Destinati
       drained_(annals.values_at(Topic::drain, time)),
       bounds_(annals.values_at(Topic::clock, time)),
       sent_(annals.values_at(Topic::flow, time)),
-      inputs_(annals.values_at(Topic::input, time + kReportLag)) {
+      inputs_(annals.values_at(Topic::input, time + timing::kInputReportLag)) {
   const std::vector<std::int64_t> up = annals.values_at(Topic::link, time);
   for (LinkId link = 0; link < up.size(); ++link) paths_.set_link_up(link, up[link] != 0);
   for (ProcessId id = 0; id < drained_.size(); ++id) paths_.set_drained(id, drained_[id] != 0);
   const std::vector<std::int64_t> lengths = annals.values_at(Topic::length, time);
-  for (LinkId link = 0; link < lengths.size(); ++link) paths_.set_deviation(link, Nanos{lengths[link]});
-  const std::vector<std::int64_t> spared = annals.values_at(Topic::spared, time);
-  for (std::size_t way = 0; way < spared.size(); ++way) paths_.set_spared(way, Nanos{spared[way]});
+  // These change often on a noisy network, and an answer can do without them.
+  const auto if_known = [&](Topic topic) {
+    return annals.has_forgotten(topic, time) ? std::vector<std::int64_t>(lengths.size())
+                                             : annals.values_at(topic, time);
+  };
+  const std::vector<std::int64_t> jitters = if_known(Topic::jitter);
+  const std::vector<std::int64_t> lost = if_known(Topic::loss);
+  const std::vector<std::int64_t> rates = if_known(Topic::rate);
+  for (std::size_t way = 0; way < lengths.size(); ++way) {
+    paths_.set_figures(way, {.deviation = Nanos{lengths[way] + lengths[way ^ 1U]} / 2,
+                             .excess = Nanos{lengths[way]},
+                             .jitter = Nanos{jitters[way]},
+                             .loss_ppm = static_cast<std::int32_t>(lost[way]),
+                             .rate = rates[way]});
+  }
   const std::vector<std::int64_t> late = annals.values_at(Topic::late_capture, time);
   const std::vector<std::int64_t> early = annals.values_at(Topic::early_output, time);
   for (ProcessId id = 0; id < late.size(); ++id) paths_.set_lean(id, {Nanos{late[id]}, Nanos{early[id]}});
@@ -129,13 +141,14 @@ Finding Scene::too_late(const Need& need) const {
       .remedy = fmt::format("mend the shorter path, or raise the destination's link_offset to {} or more",
                             describe_ms(enough))};
   const std::vector<Port> path = paths_.path(destination_.node, need.flow, need.plane);
+  // A hop that seems longer than its round trip only shows that a clock is out.
   const auto excess = [&](const Port& port) {
-    return port.deviation - paths_.measurements().spared[paths_.way_in(port)];
+    return std::min(paths_.figures_in(port).excess, 2 * port.deviation);
   };
   const auto longest = std::ranges::max_element(path, {}, excess);
   if (longest != path.end() && excess(*longest) > 0ns) {
     finding.hop = describe_link(plant_, longest->link);
-    finding.cause += "; " + describe_length(plant_, longest->link, longest->deviation);
+    finding.cause += "; " + describe_length(plant_, paths_.way_in(*longest), excess(*longest));
   }
   if (need.lean == 0ns) return finding;
   const ProcessId source = plant_.flows[need.flow].node;
@@ -150,7 +163,7 @@ Finding Scene::too_late(const Need& need) const {
 }
 
 InputTrouble Scene::input_trouble(FlowId flow) const {
-  return heard(plant_.flows[flow].node) ? InputTrouble::unpack(inputs_[flow]) : InputTrouble{};
+  return heard(plant_.flows[flow].node) ? InputTrouble::unpack(inputs_[whole_flow(flow)]) : InputTrouble{};
 }
 
 Finding Scene::losses(FlowId flow) const {
@@ -161,26 +174,44 @@ Finding Scene::losses(FlowId flow) const {
                       "see which process counts late or dropped packets in /metrics; relieve that machine or "
                       "link, or raise the destination's link_offset"};
   std::vector<std::string> ways;
-  double worst = 0;
   for (const Plane plane : kPlanes) {
     std::string way = name(destination_.node);
     const std::vector<Port> path = paths_.path(destination_.node, flow, plane);
     if (path.empty() || !destination_.planes.has(plane)) continue;
-    for (const Port& port : path) {
-      way.insert(0, name(port.peer) + " > ");
-      const Link& link = plant_.links[port.link];
-      const double loss = (port.peer == link.a ? link.injected.a_to_b : link.injected.b_to_a).loss;
-      if (loss <= worst) continue;
-      worst = loss;
-      finding.hop = describe_link(plant_, port.link);
-    }
+    for (const Port& port : path) way.insert(0, name(port.peer) + " > ");
     ways.push_back(fmt::format("{}: {}", name_of(plane), way));
   }
   if (!ways.empty())
     finding.cause += fmt::format(", though the source sends and a path is up ({})", fmt::join(ways, "; "));
-  if (worst > 0)
-    finding.cause += fmt::format("; by the plant file, {} loses {:g}%", finding.hop, worst * 100);
-  return finding;
+  const std::optional<Finding> link = worst_link(flow);
+  if (!link) return finding;
+  return {.hop = link->hop, .cause = finding.cause + "; " + link->cause, .remedy = link->remedy};
+}
+
+std::optional<Finding> Scene::worst_link(FlowId flow) const {
+  std::vector<Port> ports;
+  for (const Plane plane : kPlanes) {
+    if (destination_.planes.has(plane))
+      std::ranges::copy(paths_.path(destination_.node, flow, plane), std::back_inserter(ports));
+  }
+  const auto worst = std::ranges::max_element(ports, {}, [&](const Port& port) {
+    const WayFigures& way = paths_.figures_in(port);
+    return std::tuple(way.rate > 0, way.loss_ppm, way.jitter);
+  });
+  if (worst == ports.end()) return std::nullopt;
+  const WayFigures& way = paths_.figures_in(*worst);
+  std::vector<std::string> faults;
+  if (way.rate > 0)
+    faults.push_back(fmt::format("is full at {:g} Mbit/s", static_cast<double>(way.rate) / 1e6));
+  if (way.loss_ppm > 0) faults.push_back(fmt::format("loses about {:.3g}%", way.loss() * 100));
+  if (way.jitter > 0ns) faults.push_back("jitters by " + describe_ms(way.jitter));
+  if (faults.empty()) return std::nullopt;
+  const std::string link = describe_link(plant_, worst->link);
+  return Finding{.hop = link,
+                 .cause = fmt::format("on the way from \"{}\", the link {} {}", name(worst->peer), link,
+                                      fmt::join(faults, " and ")),
+                 .remedy = way.rate > 0 ? "take routes off that link, and state its real capacity"
+                                        : "mend that link, or raise the destination's link_offset"};
 }
 
 Finding Scene::clocks(FlowId flow, std::span<const FlowId> route, Mark mark) const {
@@ -191,7 +222,8 @@ Finding Scene::clocks(FlowId flow, std::span<const FlowId> route, Mark mark) con
   const std::string& wider = name(bounds_[other] > bounds_[own] ? other : own);
   const std::string why = mark == Mark::clock_unconfirmed
                               ? "one of them was not confirmed in time, as after a step or a lost link"
-                              : "together they do not prove one sample (20.8 us)";
+                          : destination_.tolerance > 0ns ? "together they exceed the destination's tolerance"
+                                                         : "together they do not prove one sample (20.8 us)";
   return {.clock = wider,
           .cause = fmt::format(
               R"(it comes from the clock of "{}" ({}) and the rest from that of "{}" ({}), and {})",

@@ -7,6 +7,8 @@
 
 namespace fabric::diagnosis {
 
+constexpr std::string_view name_of(Plane plane) { return plane == Plane::red ? "red" : "blue"; }
+
 class Scene {
  public:
   Scene(const Plant& plant, const registry::Annals& annals, const Destination& destination, PlantTime time);
@@ -22,6 +24,8 @@ class Scene {
 
   // For media that went missing although nothing stood in its way.
   Finding losses(FlowId flow) const;
+  std::optional<Finding> worst_link(
+      FlowId flow) const;  // of those on its paths that are full, lose or jitter
 
   // For a level that was muted because its clock is not that of another in `route`.
   Finding clocks(FlowId flow, std::span<const FlowId> route, Mark mark) const;
@@ -46,7 +50,7 @@ class Scene {
 };
 
 std::string describe_bound(std::int64_t nanoseconds);
-std::string describe_length(const Plant& plant, LinkId link, Nanos deviation);
+std::string describe_length(const Plant& plant, std::size_t way, Nanos excess);
 
 // The chronicle's events that concern the destination, its route or their paths, in the time around `time`.
 std::vector<Happening> happenings(const Plant& plant, const registry::Annals& annals, const Scene& scene,

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "plant/describe.h"
+#include "plant/offset_need.h"
+#include "registry/diagnosis/gateways.h"
 #include "registry/diagnosis/inputs.h"
 #include "registry/diagnosis/scene.h"
 
@@ -62,8 +64,11 @@ class Inquiry {
         wide_planes_ = wide_planes(snapshot, status.active);
       examine(seen, seen);
     }
+    for (Finding& finding : gateway_troubles(snapshot, spec_, status.wanted)) add(std::move(finding));
     if (snapshot.confirmed()) find_input_troubles(status.active);
     if (status.protection == Protection::single) find_lost_legs(snapshot, status.active);
+    if (status.protection == Protection::both) find_recurring_loss(status.loss_spells);
+    if (snapshot.confirmed()) find_short_offset(snapshot, status.wanted);
     for (const OverbookedLink& link : *snapshot.contents().overbooked) {
       if (!std::ranges::binary_search(link.destinations, id_)) continue;
       add({.hop = describe_link(plant_, link.link),
@@ -114,7 +119,7 @@ class Inquiry {
   void find_obstacles(std::span<const FlowId> route) {
     for (std::size_t level = 0; level < route.size(); ++level) {
       if (!is_flow(route[level])) continue;
-      for (Finding& finding : scene_.obstacles(route[level]))
+      for (Finding& finding : scene_.obstacles(whole_flow(route[level])))
         add(std::move(finding), spec_.levels[level].name);
     }
   }
@@ -128,15 +133,25 @@ class Inquiry {
     }
     if (std::ranges::none_of(route, is_flow))
       return add({.cause = "nothing is routed to it", .remedy = "take a source"});
-    const FlowId marked = route[output.marked_level];
+    const FlowId marked = whole_flow(route[output.marked_level]);
     if (output.mark != Mark::none) find_obstacles(route);
     if (!out_.findings.empty()) return;
     if (output.mark == Mark::out_of_step) {
       add(explain_out_of_step(plant_, route, output.marked_level), spec_.levels[output.marked_level].name);
+    } else if (output.mark == Mark::no_such_channels) {
+      add({.cause = "since a change to the plant, its source's channels do not fit it",
+           .remedy = "take the source again, and name its channels"},
+          spec_.levels[output.marked_level].name);
     } else if (output.mark == Mark::other_stream) {
       add({.cause = "its spare input has been given another stream than the one that was routed",
            .remedy = "take the source again to play that one, or connect the first stream anew with IS-05"},
           spec_.levels[output.marked_level].name);
+    } else if (output.mark == Mark::oversized) {
+      const Level& level = spec_.levels[output.marked_level];
+      add({.cause =
+               "its source's frames are too large for it, since it takes " + fabric::describe(level.format),
+           .remedy = "raise its max_bit_rate to the source's, or take another source"},
+          level.name);
     } else if (output.mark != Mark::none && is_flow(marked)) {
       add(output.mark >= Mark::clock_unconfirmed ? scene_.clocks(marked, route, output.mark)
                                                  : scene_.losses(marked),
@@ -148,10 +163,16 @@ class Inquiry {
     for (std::size_t level = 0; level < planes.active.size(); ++level) {
       if (!is_flow(planes.active[level])) continue;
       unprotected_ = true;
-      for (Finding& finding : scene_.weaknesses(planes.active[level]))
+      for (Finding& finding : scene_.weaknesses(whole_flow(planes.active[level])))
         add(std::move(finding), spec_.levels[level].name);
     }
     if (!unprotected_ || !out_.findings.empty()) return;
+    for (const FlowId flow : whole_flows(planes.active)) {
+      std::optional<Finding> link = is_flow(flow) ? scene_.worst_link(flow) : std::nullopt;
+      if (!link) continue;
+      link->cause.insert(0, "both planes have a path, but not each brings every packet in time; ");
+      return add(std::move(*link));
+    }
     add({.cause = "both planes have a path, but not each brings every packet in time",
          .remedy = "its node's metrics `fabric_packets_lost_red` and `fabric_packets_lost_blue` show a plane "
                    "that loses packets; if neither grows, one is late, or one leg of its plain RTP is not "
@@ -161,7 +182,7 @@ class Inquiry {
   std::vector<Finding> wide_planes(const StatusSnapshot& snapshot, std::span<const FlowId> route) const {
     std::vector<Finding> findings;
     for (const Plane plane : kPlanes) {
-      if (!snapshot.would_mute_alone(route, plane)) continue;
+      if (!snapshot.would_mute_alone(spec_, route, plane)) continue;
       const auto bound = [&](FlowId flow) {
         return is_flow(flow) ? snapshot.bound_by(plant_.flows[flow].node, plane) : 0ns;
       };
@@ -185,6 +206,34 @@ class Inquiry {
           is_flow(route[level]) ? scene_.input_trouble(route[level]) : InputTrouble{};
       if (trouble.fault != InputFault::none)
         add(explain_input(plant_, route[level], trouble), spec_.levels[level].name);
+    }
+  }
+
+  // It may play clean for now, on the other plane's packets. Lateness alone has findings of its own.
+  void find_short_offset(const StatusSnapshot& snapshot, std::span<const FlowId> route) {
+    const OffsetNeed need =
+        OffsetNeeds(plant_, snapshot.contents().measured, snapshot.contents().stalls).of_route(spec_, route);
+    if (need.loss == 0 || need.link_offset <= spec_.link_offset) return;
+    add({.cause = fmt::format("its link offset of {} is too short for its loss: {}",
+                              describe_ms(spec_.link_offset), describe(plant_, need)),
+         .remedy =
+             need.link_offset > kLongestLinkOffset
+                 ? "mend the link that loses packets, since no link offset is long enough"
+                 : fmt::format("mend the link that loses packets, or raise the link offset to {}, which "
+                               "`fabric offset` does on air",
+                               describe_ms(need.link_offset))});
+  }
+
+  // Between two bursts there is nothing else to show for them.
+  void find_recurring_loss(const LossSpellCounts& counts) {
+    for (const Plane plane : kPlanes) {
+      const int spells = counts[static_cast<int>(plane)];
+      if (spells < 2) continue;
+      add({.cause =
+               fmt::format("its {} path carries it now, but has had {} spells of loss in the last {} minutes",
+                           name_of(plane), spells, timing::kSpellWindow / 1min),
+           .remedy = "find the cause before relying on that plane alone; its node's metrics "
+                     "`fabric_packets_lost_red` and `fabric_packets_lost_blue` show when"});
     }
   }
 
@@ -281,7 +330,7 @@ Explanation explain(const Plant& plant, const StatusSnapshot& status, const Anna
   if (*at > status.time()) return {.summary = "that time has not come yet"};
   for (const Topic topic :
        {Topic::mark, Topic::blemish, Topic::link, Topic::process, Topic::input, Topic::flow, Topic::length,
-        Topic::spared, Topic::late_capture, Topic::early_output, Topic::unheard}) {
+        Topic::late_capture, Topic::early_output, Topic::unheard}) {
     if (annals.has_forgotten(topic, *at))
       return {.summary = "this replica's record does not go back that far"};
   }

@@ -5,12 +5,11 @@
 #include "control/timing.h"
 #include "plant/record.h"
 #include "registry/evidence/announce.h"
+#include "registry/evidence/timing.h"
 #include "registry/state/miss_cause.h"
 
 namespace fabric::registry {
 namespace {
-
-constexpr Nanos kSurveyPeriod = 50ms;
 
 // A bound changes with every report. Only a wide one that has changed by a quarter is news.
 bool is_news(std::int64_t before, std::int64_t after) {
@@ -64,8 +63,8 @@ void Chronicle::take_edition() {
   for (LinkId link = 0; link < plant.links.size(); ++link) {
     if (plant.links[link].removed) annals_.present[static_cast<std::size_t>(Topic::link)][link] = 0;
   }
-  begin(Topic::length, plant.links.size(), 0);
-  begin(Topic::spared, 2 * plant.links.size(), 0);
+  for (const Topic topic : {Topic::length, Topic::jitter, Topic::loss, Topic::rate})
+    begin(topic, 2 * plant.links.size(), 0);
   begin(Topic::input, plant.flows.size(), 0);
   begin(Topic::flow, plant.flows.size(), 1);
   for (const Topic topic :
@@ -214,7 +213,7 @@ void Chronicle::on_entry(PlantTime now, const pb::Entry& entry, const State& sta
 }
 
 void Chronicle::poll(PlantTime now, const Evidence& evidence, const State& state, bool has_quorum) {
-  if (std::chrono::abs(now - surveyed_) < kSurveyPeriod) return;
+  if (std::chrono::abs(now - surveyed_) < timing::kChronicleSurvey) return;
   // A replica that was stalled saw nothing meanwhile.
   if (annals_.complete_from < now && now - surveyed_ > timing::kEvidenceAge)
     set(Topic::process, surveyed_, self_, 0);
@@ -225,9 +224,13 @@ void Chronicle::poll(PlantTime now, const Evidence& evidence, const State& state
   }
   for (const LinkId link : fabric::present(plant_.links)) {
     set(Topic::link, now, link, paths_.link_up(link) ? 1 : 0);
-    set(Topic::length, now, link, paths_.deviation(link).count());
-    for (const std::uint32_t way : {2 * link, 2 * link + 1})
-      set(Topic::spared, now, way, paths_.measurements().spared[way].count());
+    for (const std::uint32_t way : {2 * link, 2 * link + 1}) {
+      const WayFigures& figures = paths_.measurements().ways[way];
+      set(Topic::length, now, way, figures.excess.count());
+      set(Topic::jitter, now, way, figures.jitter.count());
+      set(Topic::loss, now, way, figures.loss_ppm);
+      set(Topic::rate, now, way, figures.rate);
+    }
   }
   for (const ProcessId id : fabric::present(plant_.processes)) {
     const Process& process = plant_.processes[id];

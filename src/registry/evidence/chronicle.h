@@ -22,8 +22,10 @@ enum class Topic : std::uint8_t {
   clock,    // a node's bound, in nanoseconds
   input,    // of a flow: its packed InputTrouble
   flow,     // sent or not
-  length,   // of a link: its deviation from the plant file, in nanoseconds
-  spared,   // of one direction of a link, as in Measurements
+  length,   // of one direction of a link: its WayFigures::excess, in nanoseconds
+  jitter,   // and its other figures
+  loss,
+  rate,
   late_capture,  // of a node: its Lean, likewise
   early_output,
   unheard,  // of a node: a time, from `before`, of which it gave no account

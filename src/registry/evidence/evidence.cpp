@@ -17,7 +17,7 @@ std::shared_ptr<const std::vector<FlowId>> sorted_or_null(
 }  // namespace
 
 bool fits(const Plant& plant, const Destination& destination, const Observation& seen) {
-  const auto exists = [&](FlowId flow) { return flow == kNoFlow || flow < plant.flows.size(); };
+  const auto exists = [&](FlowId flow) { return flow == kNoFlow || plant.has_flow(flow); };
   return seen.active.size() == destination.levels.size() &&
          std::max(seen.marked_level, seen.losses.level) < seen.active.size() &&
          std::ranges::all_of(seen.active, exists);
@@ -89,6 +89,9 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
             .version = report.version()};
   for (int plane = 0; plane < std::min<int>(report.plane_bounds_size(), std::size(kPlanes)); ++plane)
     latest.plane_bounds[plane] = std::clamp<Nanos>(Nanos{report.plane_bounds(plane)}, 0s, 1h);
+  if (!report.gateways().empty())
+    latest.gateways =
+        std::make_shared<std::vector<pb::GatewayReport>>(report.gateways().begin(), report.gateways().end());
   latest.unanswering.assign(report.unanswering().begin(), report.unanswering().end());
   latest.unheard.assign(report.unheard().begin(), report.unheard().end());
   latest.silent.assign(report.silent().begin(), report.silent().end());
@@ -107,14 +110,17 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
   Observation seen{.active = decode_flows(observation.active()),
                    .mark = decode_enum(observation.mark(), kLastMark),
                    .marked_level = static_cast<std::uint8_t>(observation.marked_level()),
-                   .alignment = decode_enum(observation.alignment(), Alignment::assumed),
+                   .alignment = decode_enum(observation.alignment(), Alignment::bounded),
                    .protection = decode_enum(observation.protection(), Protection::both),
                    .losses = {.frames = observation.lost_frames(),
                               .mark = decode_enum(observation.lost_mark(), kLastMark),
                               .level = static_cast<std::uint8_t>(observation.lost_level()),
                               .unbroken = observation.lost_unbroken()},
                    .carriers = {!observation.red_fails(), !observation.blue_fails()},
-                   .unsent = observation.unsent()};
+                   .unsent = observation.unsent(),
+                   .within_us = observation.within_us(),
+                   .loss_spells = {static_cast<std::uint8_t>(observation.red_loss_spells()),
+                                   static_cast<std::uint8_t>(observation.blue_loss_spells())}};
   if (!fits(plant_, destination, seen)) seen = {};
   observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
 }

@@ -31,6 +31,7 @@ struct LatestReport {
   std::array<Nanos, std::size(kPlanes)> plane_bounds{};    // what it would be by each alone
   std::shared_ptr<const std::vector<FlowId>> absent;       // sorted; null if there are none
   std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
+  std::shared_ptr<const std::vector<pb::GatewayReport>> gateways;  // null if there are none
   std::string version;
   std::vector<ProcessId> unanswering;  // replicas that it cannot reach, or cannot hear
 
@@ -46,13 +47,16 @@ struct LatestReport {
     std::uint32_t destinations = 0;
 
     bool lacks(DestinationId destination, std::span<const FlowId> route) const {
-      return destination >= destinations ||
-             std::ranges::any_of(route, [&](FlowId flow) { return is_flow(flow) && flow >= flows; });
+      return destination >= destinations || std::ranges::any_of(route, [&](FlowId flow) {
+               return is_flow(flow) && whole_flow(flow) >= flows;
+             });
     }
   };
   std::optional<Lag> lag;
 
-  bool reports_absent(FlowId flow) const { return absent && std::ranges::binary_search(*absent, flow); }
+  bool reports_absent(FlowId flow) const {
+    return absent && std::ranges::binary_search(*absent, whole_flow(flow));
+  }
 };
 
 // Whether it has the destination's levels, and only flows that exist.

@@ -1,13 +1,9 @@
 #include "registry/evidence/gleanings.h"
 
 #include "control/codec.h"
+#include "registry/evidence/timing.h"
 
 namespace fabric::registry {
-namespace {
-
-constexpr Nanos kKeptFor = 10s;  // holdings may be large, and are fetched again if they are wanted
-
-}  // namespace
 
 void Gleanings::hear(SteadyTime now, ProcessId from, const pb::Report& report, std::uint32_t own_edition) {
   Of& of = all_[from];
@@ -19,7 +15,7 @@ void Gleanings::hear(SteadyTime now, ProcessId from, const pb::Report& report, s
   of.era = decode(report.era());
   of.revision = report.revision();
   of.asked_epoch = report.asked_epoch();
-  if (of.holdings && now - of.fetched > kKeptFor) of.holdings.reset();
+  if (of.holdings && now - of.fetched > timing::kHoldingsKept) of.holdings.reset();
 }
 
 // The ids of another plant mean nothing here.

@@ -3,14 +3,10 @@
 #include "base/time/stalls.h"
 #include "control/codec.h"
 #include "control/timing.h"
+#include "registry/evidence/timing.h"
 
 namespace fabric::registry {
 namespace {
-
-constexpr Nanos kMostLate = 1s;  // past this, a take is better missed than put off
-constexpr Nanos kMarginLife = 50ms;
-constexpr Nanos kLagLife = 3s;
-constexpr Nanos kAnswering = 2ms;  // a round trip that is over by less is left to the salvos' own margins
 
 Nanos prior_for(Step step, std::size_t routes) {
   const std::array per_route{timing::kEntryPerRoute, timing::kMediaPerRoute, timing::kHintPerRoute};
@@ -24,7 +20,7 @@ Nanos rescale(Nanos time, Step step, std::size_t from_routes, std::size_t to_rou
   return std::chrono::round<Nanos>(time * ratio);
 }
 
-Nanos believable(std::int64_t time) { return std::clamp(Nanos{time}, -kMostLate, kMostLate); }
+Nanos believable(std::int64_t time) { return std::clamp(Nanos{time}, -timing::kMostLate, timing::kMostLate); }
 
 }  // namespace
 
@@ -45,24 +41,41 @@ void Lateness::Series::add(Sample sample, Nanos frame) {
 void Lateness::hear(SteadyTime now, ProcessId from, const pb::Report& report, Nanos round_trip) {
   std::vector<Nanos> stalls;
   for (const std::uint32_t stall : report.stalls_us()) {
-    if (stalls.size() < Stalls::kMost) stalls.push_back(std::min<Nanos>(1us * stall, kMostLate));
+    if (stalls.size() < Stalls::kMost) stalls.push_back(std::min<Nanos>(1us * stall, timing::kMostLate));
   }
   hear_stalls(now, from, std::move(stalls));
   if (plant_.processes[from].role != Role::node) return;
 
+  set_round_trip(now, from, round_trip);
   OfProcess& node = processes_[from];
   std::shift_right(node.delays.begin(), node.delays.end(), 1);
-  node.delays.front() = std::max(believable(report.round_trip()) - round_trip - kAnswering, 0ns);
+  node.delays.front() = std::max(believable(report.round_trip()) - round_trip - timing::kAnswering, 0ns);
+  // One that the next round trip no longer has. A delay that stays is allowed for by itself.
+  if (const Nanos length = node.delays[1] - node.delays[0];
+      length > timing::kShortestHoldUp && length < timing::kLongestHoldUp)
+    node.hold_ups.push_back({now, length});
   node.write_ahead = std::max(believable(report.write_ahead()), 0ns);
-  node.loses_packets = report.loses_packets();
+  if (now < node.outdated_until) return;
   for (const pb::Arrival& arrival : report.arrivals()) {
     const std::size_t routes = std::clamp<std::size_t>(arrival.routes(), 1, kMaxSalvoRoutes);
     note(now, from, Step::entry, routes, decode_time(arrival.entry_at()), believable(arrival.entry_late()));
+    if (size_of(routes) < 2) flood_.note(now, believable(arrival.entry_late()) - of_node(now, from).own());
     if (arrival.hint_at() != 0)
       note(now, from, Step::hint, routes, decode_time(arrival.hint_at()), believable(arrival.hint_late()));
     if (arrival.has_media_late())
       note(now, from, Step::media, routes, decode_time(arrival.media_at()), believable(arrival.media_late()));
   }
+}
+
+// Once its links account for a node's lateness, it must not be allowed for twice.
+void Lateness::set_round_trip(SteadyTime now, ProcessId id, Nanos round_trip) {
+  if (id >= processes_.size()) return;
+  OfProcess& node = processes_[id];
+  const Nanos growth = round_trip - std::exchange(node.round_trip, round_trip).value_or(round_trip);
+  if (growth <= 2 * timing::kDoubtfulChange) return;
+  for (Nanos& delay : node.delays) delay = std::max(delay - growth, 0ns);
+  for (Series& lags : node.lags) lags.samples.clear();
+  node.outdated_until = now + timing::kReportPeriod + round_trip;
 }
 
 void Lateness::hear_stalls(SteadyTime now, ProcessId from, std::vector<Nanos> stalls) {
@@ -78,6 +91,8 @@ void Lateness::note(SteadyTime now, ProcessId node, Step step, std::size_t route
                     Nanos late) {
   const Slowness slowness = of_node(now, node);
   const Margin before = of_salvos(now, step, routes);
+  // Media that is far later than the rest has met trouble on its own path, where salvos are then armed.
+  if (step == Step::media && late > before.safe + slowness.own() + frame() / 2) return;
   const Nanos lag = late - before.typical - slowness.stalled;
   processes_[node].lags[static_cast<int>(step)].add({forecast, lag, now}, frame());
 
@@ -96,7 +111,7 @@ Margin Lateness::of_salvos(SteadyTime now, Step step, std::size_t routes) {
   const std::size_t index = size_of(routes);
   const std::size_t largest = kSizes[index];
   Size& size = sizes_[static_cast<int>(step)][index];
-  if (now - size.worked_out > kMarginLife) {
+  if (now - size.worked_out > timing::kMarginLife) {
     Nanos prior = prior_for(step, largest);
     // Whatever holds up single takes, which are many, holds up a salvo in more places.
     if (index > 0) prior += std::max(of_salvos(now, step, 1).safe - prior_for(step, 1), 0ns);
@@ -109,7 +124,7 @@ Margin Lateness::of_salvos(SteadyTime now, Step step, std::size_t routes) {
     size.worked_out = now;
   }
   const auto to_size = [&](Nanos time) {
-    return std::min(rescale(time, step, largest, routes), kMostLate + prior_for(step, routes));
+    return std::min(rescale(time, step, largest, routes), timing::kMostLate + prior_for(step, routes));
   };
   return {to_size(size.margin.typical), to_size(size.margin.safe)};
 }
@@ -122,12 +137,20 @@ Slowness Lateness::of_node(SteadyTime now, ProcessId node) const {
                     .write_ahead = process.write_ahead};
   for (const Series& series : process.lags) {
     std::array<Nanos, 3> last{};
-    for (std::size_t i = 0; i < series.samples.size() && now - series.samples[i].heard < kLagLife; ++i)
+    for (std::size_t i = 0; i < series.samples.size() && now - series.samples[i].heard < timing::kLagLife;
+         ++i)
       last[i] = series.samples[i].late;
     std::ranges::sort(last);
     if (last[1] > frame() / 2) slowness.lag = std::max(slowness.lag, last[1]);
   }
   return slowness;
+}
+
+void Lateness::add_hold_ups(SteadyTime now, ProcessId node, std::vector<Nanos>& lengths) const {
+  if (node >= processes_.size()) return;
+  for (const HoldUp& each : processes_[node].hold_ups) {
+    if (now - each.heard < timing::kHoldUpLife) lengths.push_back(each.length);
+  }
 }
 
 Nanos Lateness::stalled(SteadyTime now, ProcessId node) const {

@@ -6,6 +6,7 @@
 
 #include "control/steady.h"
 #include "control/switching.h"
+#include "registry/evidence/flood_margin.h"
 #include "registry/evidence/margin.h"
 
 namespace fabric::registry {
@@ -30,14 +31,17 @@ class Lateness {
   // `round_trip` is the longest that the plant file allows.
   void hear(SteadyTime now, ProcessId from, const pb::Report& report, Nanos round_trip);
   void hear_stalls(SteadyTime now, ProcessId from, std::vector<Nanos> stalls);
+  void set_round_trip(SteadyTime now, ProcessId node,
+                      Nanos round_trip);  // as soon as links are measured anew
 
+  Nanos of_flood(SteadyTime now) { return flood_.at(now, frame()); }
   Margin of_salvos(SteadyTime now, Step step, std::size_t routes);
   Slowness of_node(SteadyTime now, ProcessId node) const;
   Nanos stalled(SteadyTime now, ProcessId node) const;  // as in Slowness
   std::span<const Nanos> stalls(SteadyTime now, ProcessId process) const;
-  bool loses_packets(ProcessId node) const {
-    return node < processes_.size() && processes_[node].loses_packets;
-  }
+
+  // Adds the lengths of the recent hold-ups of that node's round trips to this replica.
+  void add_hold_ups(SteadyTime now, ProcessId node, std::vector<Nanos>& lengths) const;
 
  private:
   static constexpr std::array<std::size_t, 5> kSizes{1, 15, 127, 1'000, 10'000};  // the most routes in each
@@ -63,13 +67,20 @@ class Lateness {
     SteadyTime worked_out;
   };
 
+  struct HoldUp {
+    SteadyTime heard;
+    Nanos length{0};
+  };
+
   struct OfProcess {
     SteadyTime heard;
     std::vector<Nanos> stalls;
     Nanos stalled{0};
-    std::array<Nanos, 3> delays{};  // in its last reports
+    std::optional<Nanos> round_trip;  // by its links
+    SteadyTime outdated_until;        // its reports may be of salvos that were planned for a shorter one
+    std::array<Nanos, 3> delays{};    // beyond that, in its last reports
     Nanos write_ahead = kWriteAhead;
-    bool loses_packets = false;
+    boost::circular_buffer<HoldUp> hold_ups{16};
     std::array<Series, 3> lags{Series(3), Series(3), Series(3)};  // by step
   };
 
@@ -80,6 +91,7 @@ class Lateness {
   const Plant& plant_;
   std::array<std::array<Size, kSizes.size()>, 3> sizes_;  // by step
   std::vector<OfProcess> processes_;
+  FloodMargin flood_;
 };
 
 }  // namespace fabric::registry

@@ -6,16 +6,15 @@
 #include <utility>
 
 #include "base/time/stalls.h"
+#include "registry/evidence/timing.h"
 
 namespace fabric::registry {
 namespace {
 
 using Span = std::chrono::duration<double, std::nano>;
 
-constexpr Nanos kHalfLife = 40s;     // of a salvo's weight
 constexpr double kEnoughSalvos = 8;  // for the prior to count for nothing
 constexpr double kTailShare = 0.1;   // of the salvos: one-off faults are fewer, and move nothing
-constexpr Nanos kJustNow = 5s;
 
 Nanos whole(Span span) { return std::chrono::round<Nanos>(span); }
 
@@ -25,7 +24,7 @@ Margin fit_tail(std::span<const Observed> salvos, Nanos frame, double& weight) {
   std::vector<std::pair<Nanos, double>> sorted;
   sorted.reserve(salvos.size());
   for (const Observed& each : salvos) {
-    sorted.emplace_back(each.late, std::exp2(-Span(std::min<Nanos>(each.age, 1h)) / kHalfLife));
+    sorted.emplace_back(each.late, std::exp2(-Span(std::min<Nanos>(each.age, 1h)) / timing::kMarginHalfLife));
     weight += sorted.back().second;
   }
   std::ranges::sort(sorted);
@@ -82,7 +81,7 @@ Margin margin_from(std::vector<Observed> salvos, Nanos prior, Nanos one_off, Nan
   // late that it would probably have missed, and then adds `one_off` at most.
   std::array<Nanos, 3> latest{};
   latest.fill(margin.safe);
-  for (std::size_t i = 0; i < std::min(latest.size(), salvos.size()) && salvos[i].age < kJustNow; ++i)
+  for (std::size_t i = 0; i < std::min(latest.size(), salvos.size()) && salvos[i].age < timing::kJustNow; ++i)
     latest[i] = std::max(latest[i], salvos[i].late);
   std::ranges::sort(latest);
   const bool trouble = latest[2] > margin.safe + frame / 2;
@@ -106,6 +105,13 @@ Nanos margin_for_stalls(std::span<const Nanos> stalls, Nanos frame) {
     (chance_of_stall(stalls, middle, frame) <= kChanceOfMissing ? enough : short_of) = middle;
   }
   return enough;
+}
+
+// The longest may have been a one-off fault. Few are seen, and their tail is long, so the next counts double.
+Nanos margin_for_hold_ups(std::vector<Nanos> hold_ups) {
+  if (hold_ups.size() < 2) return 0ns;
+  std::ranges::nth_element(hold_ups, hold_ups.begin() + 1, std::greater{});
+  return std::min(2 * hold_ups[1], timing::kMostForHoldUps);
 }
 
 Margin margin_for(Margin earlier, std::span<const Nanos> stalls, Nanos frame) {

@@ -34,7 +34,10 @@ std::vector<Nanos> habitual(std::vector<Nanos> stalls);
 // For a step that waits for every one of some processes, from all their stalls in Stalls::kWindow.
 Nanos margin_for_stalls(std::span<const Nanos> stalls, Nanos frame);
 
-// The two together. Stalls are known before the first salvo, and on the processes of this one.
+// For a step that crosses the network to some nodes, from the hold-ups of all their round trips.
+Nanos margin_for_hold_ups(std::vector<Nanos> hold_ups);
+
+// Salvos and stalls together. Stalls are known before the first salvo, and on the processes of this one.
 Margin margin_for(Margin earlier, std::span<const Nanos> stalls, Nanos frame);
 
 }  // namespace fabric::registry

@@ -1,5 +1,7 @@
 #include "registry/evidence/possible_routes.h"
 
+#include "plant/channel_map.h"
+
 namespace fabric::registry {
 
 bool PossibleRoutes::is_astray() const {
@@ -17,9 +19,7 @@ std::vector<Flows> PossibleRoutes::strays(PlantTime by) const {
     flows.resize(timeline.base.size(), kKeepFlow);
     std::ranges::replace_if(
         flows,
-        [&](FlowId flow) {
-          return is_flow(flow) && (flow >= plant.flows.size() || plant.flows[flow].removed);
-        },
+        [&](FlowId flow) { return is_flow(flow) && (!plant.has_flow(flow) || plant.flows[flow].removed); },
         kNoFlow);
   }
   return routes;
@@ -36,6 +36,13 @@ std::vector<Route> PossibleRoutes::all() const {
   for (const Flows& flows : strays()) {
     overlay(astray, flows);
     routes.emplace_back(astray.begin(), astray.end());
+  }
+  // A level that a restart has left with a flow that it cannot play is silent, and the others play on.
+  const auto& levels = plant.destinations[destination].levels;
+  for (Route& route : routes) {
+    for (std::size_t level = 0; level < route.size(); ++level) {
+      if (is_flow(route[level]) && !can_play(plant, route[level], levels[level])) route[level] = kNoFlow;
+    }
   }
   std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
   return routes;

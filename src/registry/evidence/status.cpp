@@ -57,14 +57,16 @@ Nanos StatusSnapshot::bound_by(ProcessId node, Plane plane) const {
   return node < contents_.latest.size() ? contents_.latest[node].plane_bounds[static_cast<int>(plane)] : 0ns;
 }
 
-bool StatusSnapshot::would_mute_alone(std::span<const FlowId> route, Plane plane) const {
-  return has_clocks_too_wide(plant_, route, [&](ProcessId node) { return bound_by(node, plane); });
+bool StatusSnapshot::would_mute_alone(const Destination& spec, std::span<const FlowId> route,
+                                      Plane plane) const {
+  return has_clocks_too_wide(plant_, route, spec.tolerance,
+                             [&](ProcessId node) { return bound_by(node, plane); });
 }
 
-Protection StatusSnapshot::protection_of(const Observation& seen) const {
+Protection StatusSnapshot::protection_of(const Destination& spec, const Observation& seen) const {
   const auto on_one_leg = [&](FlowId flow) { return lacks_a_leg(flow); };
   const auto mutes_alone = [&](Plane plane) {
-    return would_mute_alone({seen.active.data(), seen.active.size()}, plane);
+    return would_mute_alone(spec, {seen.active.data(), seen.active.size()}, plane);
   };
   if (seen.protection != Protection::both) return seen.protection;
   return std::ranges::any_of(seen.active, on_one_leg) || std::ranges::any_of(kPlanes, mutes_alone)
@@ -110,6 +112,7 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
   };
 
   DestinationStatus status{.wanted = view(wanted.flows), .active = view(seen.active)};
+  if (contents_.numbers) status.number = contents_.numbers->destinations.number_of(destination);
   if (!wanted.flows.empty()) status.lock = contents_.timelines[destination]->lock.get();
   if (!wanted.flows.empty() && contents_.timelines[destination]->failed) {
     status.alarm = contents_.timelines[destination]->node_behind
@@ -130,7 +133,9 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     if (std::ranges::binary_search(link.destinations, destination)) status.overbooked = link.alarm;
   }
   status.alignment = seen.alignment;
-  status.protection = protection_of(seen);
+  status.within_us = seen.within_us;
+  status.protection = protection_of(spec, seen);
+  status.loss_spells = seen.loss_spells;
   status.lost_frames = seen.losses.frames;
   if (said.era != contents_.era || said.revision < wanted.entry || seen.active != wanted.flows ||
       may_have_come_due(destination)) {

@@ -6,9 +6,11 @@
 #include <span>
 #include <string_view>
 
+#include "base/io/lending_mutex.h"
 #include "base/media/mark.h"
 #include "plant/paths.h"
 #include "registry/evidence/evidence.h"
+#include "registry/evidence/lamps.h"
 #include "registry/evidence/possible_routes.h"
 #include "registry/state/state.h"
 
@@ -45,7 +47,10 @@ struct DestinationStatus {
   std::string_view alarm;       // why its last take failed, until another is taken or it is acknowledged
   std::string_view overbooked;  // the alarm of such a link that its route crosses
   const pb::Lock* lock = nullptr;
-  std::uint32_t lost_frames = 0;  // within timing::kLossWindow, if it keeps losing them
+  std::uint32_t lost_frames = 0;                 // within timing::kLossWindow, if it keeps losing them
+  std::uint32_t number = registry::kUnnumbered;  // for panels
+  std::uint32_t within_us = 0;                   // if it is `bounded`
+  LossSpellCounts loss_spells{};
 };
 
 // One direction of a link whose routes need more than its capacity.
@@ -120,9 +125,15 @@ class StatusSnapshot {
     registry::TakeReports takes;
     std::vector<Strain> strains;  // by process, or none
     Measurements measured;
+    std::vector<Nanos> stalls;  // by process, or none: the longest that each keeps having
     std::shared_ptr<const OverbookedLinks> overbooked = std::make_shared<OverbookedLinks>();
     std::vector<ProcessId> unadopted;  // the nodes of that standing
-    bool overtaken = false;            // by a later edition of the plant
+    std::shared_ptr<const registry::NumberedNames> numbered = std::make_shared<registry::NumberedNames>();
+    std::shared_ptr<const registry::PanelNumbers> numbers;  // null in a plant with neither panels nor tally
+    std::shared_ptr<const SourceLamps> lamps = std::make_shared<SourceLamps>();
+    bool has_stored_lamps = false;  // those include what the log holds
+    std::uint64_t news = 0;         // for Registry::await_news
+    bool overtaken = false;         // by a later edition of the plant
   };
 
   StatusSnapshot(const Plant& plant, Contents contents);
@@ -141,9 +152,9 @@ class StatusSnapshot {
     return {plant_, id, later, contents_.takes, *contents_.observations[id]};
   }
   Presence flow(FlowId flow) const;
-  bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, flow); }
+  bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, whole_flow(flow)); }
   Nanos bound_by(ProcessId node, Plane plane) const;  // of its clock, if that plane were the only one
-  bool would_mute_alone(std::span<const FlowId> route, Plane plane) const;
+  bool would_mute_alone(const Destination& spec, std::span<const FlowId> route, Plane plane) const;
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
   bool can_store(ProcessId replica) const { return contents_.latest[replica].stored.has_value(); }
@@ -176,7 +187,7 @@ class StatusSnapshot {
   registry::ReportedTake reported_on(DestinationId destination, const Take& take) const;
   Wanted wanted(DestinationId destination) const;
   bool may_have_come_due(DestinationId destination) const;
-  Protection protection_of(const Observation& seen) const;
+  Protection protection_of(const Destination& spec, const Observation& seen) const;
 
   const Plant& plant_;
   std::shared_ptr<const Plant> edition_ = keep_alive(plant_);
@@ -184,7 +195,7 @@ class StatusSnapshot {
   std::vector<FlowId> unprotected_;  // sorted: foreign streams that are not known to have both their legs
 
   // The wanted routes of destinations that have takes, kept for the views that readers were given.
-  mutable std::mutex mutex_;
+  mutable LendingMutex mutex_;
   mutable std::map<DestinationId, Flows> overlaid_;
 };
 

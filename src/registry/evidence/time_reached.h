@@ -2,6 +2,8 @@
 // the time goes back while no replica is running.
 #pragma once
 
+#include <utility>
+
 #include "control/timeline.h"
 #include "control/timing.h"
 

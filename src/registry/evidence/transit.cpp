@@ -5,14 +5,9 @@
 #include "control/timing.h"
 #include "plant/cheapest.h"
 #include "plant/timing.h"
+#include "registry/evidence/timing.h"
 
 namespace fabric::registry {
-namespace {
-
-// A quarter of a frame: less than this is given up for simplicity or safety.
-constexpr Nanos kWorthwhile = 5ms;
-
-}  // namespace
 
 void Transit::list_hops() {
   hops_.clear();
@@ -95,11 +90,11 @@ Transit::Entry Transit::entry(ProcessId leader, std::span<const ProcessId> nodes
   if (ways.size() < voters_ / 2 + 2) return {soonest, soonest};  // one more failure would stop the log
   Nanos assured = soonest;
   for (const Way& way : ways) assured = std::max(assured, soonest_without(way.replica));
-  return {soonest, nodes.size() > 1 ? assured : std::min(assured, soonest + kWorthwhile)};
+  return {soonest, nodes.size() > 1 ? assured : std::min(assured, soonest + timing::kWorthwhile)};
 }
 
 bool Transit::are_far_apart(ProcessId replica, ProcessId other) {
-  return at_least(replica, other) > kWorthwhile;
+  return at_least(replica, other) > timing::kWorthwhile;
 }
 
 Nanos Transit::commit(ProcessId leader, std::optional<ProcessId> failed) {

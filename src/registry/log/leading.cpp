@@ -3,6 +3,7 @@
 #include <cassert>
 
 #include "registry/log/raft.h"
+#include "registry/log/timing.h"
 
 namespace fabric::log {
 namespace {
@@ -11,10 +12,7 @@ constexpr std::size_t kMostQuestions = 256;
 constexpr std::size_t kNoticedBytes = 16U << 10U;
 constexpr std::size_t kMostSparedBytes = 128U << 20U;
 
-// A handover holds takes up for three round trips, so the gain must be clear and the lead must have settled.
-constexpr Nanos kHarmlessDrag = 1ms;
-constexpr int kSwifterBy = 3;
-constexpr Nanos kLeastReign = 2s;
+constexpr int kSwifterBy = 3;  // the gain must be clear: see kHarmlessDrag
 
 }  // namespace
 
@@ -31,7 +29,7 @@ void Raft::lead(Mandate mandate) {
   ready_at_ = local_.append(term(), first_entry(mandate));
   if (!founding_ && !new_epoch_) prove_self();
   for (auto& [id, follower] : peers_) {
-    static_cast<Pupil&>(follower) = {.feed = Feed(ready_at_), .heartbeat_at = now_};
+    static_cast<Pupil&>(follower) = {.progress = Progress(ready_at_), .heartbeat_at = now_};
   }
 }
 
@@ -54,7 +52,7 @@ void Raft::on_ack(Peer& from, const pb::Message& message) {
     ++malformed_;
     return;
   }
-  from.feed.on_ack(ack, message.echo());
+  from.progress.on_ack(ack, message.echo());
   from.drag = std::chrono::microseconds(ack.drag_us());
   if (pairs_with(from)) {
     if (ack.reading()) from.heartbeat_at = now_;
@@ -129,7 +127,7 @@ bool Raft::transfer(LocalTime now, std::optional<Replica> to) {
   if (!leading() || alone_ || to == self_ || (to && !seats().has(*to))) return false;
   const auto rank = [&](Replica id) {
     return id == self_ ? std::tuple(0, Index{0}, Stamp{0})
-                       : std::tuple(peer(id).unproven ? 1 : 2, peer(id).feed.synced(), peer(id).echo);
+                       : std::tuple(peer(id).unproven ? 1 : 2, peer(id).progress.synced(), peer(id).echo);
   };
   hand_over(peer(to ? *to : std::ranges::max(seats().voters, {}, rank)));
   return true;
@@ -158,10 +156,10 @@ bool Raft::has_news(Peer& to) {
   return awaited || (to.told_commit < commit_ && !pairs_with(to));
 }
 
-void Raft::feed(Peer& to) {
+void Raft::replicate(Peer& to) {
   pb::Message notice = message_to(to);
   pb::Message message = message_to(to);
-  to.feed.fill(local_, sendable(), message);
+  to.progress.fill(local_, sendable(), message);
   if (message.has_append()) {
     pb::Append& append = *message.mutable_append();
     append.set_commit(commit_);
@@ -171,7 +169,7 @@ void Raft::feed(Peer& to) {
     append.set_tallied(!append.paired() && !founding_ && !alone_);
     append.set_confirmed(append.paired() ? to.stamp : to.confirmed);
     if (to.vouched && to.unproven) append.set_proven_at(to.witness);
-    append.set_take_over(successor_ == to.id && to.feed.synced() == local_.last());
+    append.set_take_over(successor_ == to.id && to.progress.synced() == local_.last());
   }
   notice.set_notice(message.ByteSizeLong());
   if (notice.notice() > kNoticedBytes) send(to, notice);
@@ -184,7 +182,7 @@ void Raft::feed(Peer& to) {
 void Raft::spare_entries() {
   Index after = local_.last();
   for (const auto& [id, to] : peers_) {
-    const Index sent = to.feed.sent_through();
+    const Index sent = to.progress.sent_through();
     if (role_ == Role::leader && takes_part(id) && to.heard && now_ - *to.heard < timing_.absent &&
         !to.stuck && sent >= local_.base() && sent < after &&
         local_.bytes_between(sent, local_.last()) < kMostSparedBytes)
@@ -213,8 +211,8 @@ LocalTime Raft::poll_leader() {
   const bool reading = std::exchange(reading_, false);
   for (auto& [id, to] : peers_) {
     if (!takes_part(id)) continue;
-    if (has_news(to) || reading || now_ >= to.heartbeat_at) feed(to);
-    while (to.feed.has_more(local_, sendable())) feed(to);
+    if (has_news(to) || reading || now_ >= to.heartbeat_at) replicate(to);
+    while (to.progress.has_more(local_, sendable())) replicate(to);
     wake = std::min(wake, to.heartbeat_at);
   }
   return reading && alone_ ? now_ : wake;

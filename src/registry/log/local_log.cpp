@@ -2,12 +2,9 @@
 
 #include <cassert>
 
+#include "registry/log/timing.h"
+
 namespace fabric::log {
-namespace {
-
-constexpr Nanos kRetryFailedWrite = 200ms;
-
-}  // namespace
 
 LocalLog::LocalLog(Io& io, Storage& storage, std::function<void(LocalTime)> on_written)
     : io_(io), storage_(storage), on_written_(std::move(on_written)) {

@@ -2,19 +2,13 @@
 
 #include <cmath>
 
+#include "registry/log/timing.h"
+
 namespace fabric::log {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr Nanos kSilencePeriod = 15s;
-constexpr Nanos kDragWindow = 2s;
-constexpr Nanos kDragRemembered = 60s;
-constexpr Nanos kLongestDelay = 60ms;  // so that no one stall makes a replica slow
-
-// Patience with a large message allows for a link of 10 Mbit/s, or by measurement for one down to 100 kbit/s.
-constexpr Nanos kLeastPerByte = 800ns;
-constexpr Nanos kMostPerByte = 80us;
 constexpr std::size_t kWorthTiming = 16U << 10U;
 constexpr std::size_t kLargestMessage = 16U << 20U;
 

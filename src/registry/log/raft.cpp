@@ -58,7 +58,7 @@ Raft::Peer& Raft::peer(Replica id) {
   const auto [at, added] = peers_.try_emplace(id);
   if (added) {
     at->second.id = id;
-    at->second.feed = Feed(local_.synced() + 1);
+    at->second.progress = Progress(local_.synced() + 1);
   }
   return at->second;
 }
@@ -92,7 +92,7 @@ bool Raft::admit(Peer& from, const pb::Message& message) {
     from = {};
     from.id = id;
     from.nonce = message.nonce();
-    from.feed = Feed(local_.synced() + 1);
+    from.progress = Progress(local_.synced() + 1);
   }
   if (!is_kin(message)) {
     from.stranger = message.lineage() != 0;

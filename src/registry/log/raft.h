@@ -1,9 +1,9 @@
 // Raft, which does not trust a disk after a restart. See docs/log.md.
 #pragma once
 
-#include "registry/log/feed.h"
 #include "registry/log/lineage.h"
 #include "registry/log/parts.h"
+#include "registry/log/progress.h"
 #include "registry/log/pulse.h"
 #include "registry/log/tenure.h"
 #include "registry/log/waiters.h"
@@ -61,7 +61,7 @@ class Raft final : public Log {
 
   // What a leader keeps for each follower.
   struct Pupil {
-    Feed feed;
+    Progress progress;
     LocalTime heartbeat_at;
     LocalTime answered;
     Stamp proven_echo = 0;  // these two are what it has said while proven
@@ -191,7 +191,7 @@ class Raft final : public Log {
   bool has_news(Peer& to);
   LocalTime poll_leader();
   Index sendable() const;
-  void feed(Peer& to);
+  void replicate(Peer& to);
   void spare_entries();
   Index read_index() const { return std::max(local_.synced(), ready_at_); }
 

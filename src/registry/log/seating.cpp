@@ -81,7 +81,7 @@ void Raft::prove_self() {
 // One of the voters may have lost, with its disk, a vote for a later term. That election can no longer
 // succeed once every voter holds an entry of this one, and then a copy of this log is proof enough.
 void Raft::found() {
-  const auto holds_entry = [&](Replica id) { return id == self_ || peer(id).feed.synced() >= ready_at_; };
+  const auto holds_entry = [&](Replica id) { return id == self_ || peer(id).progress.synced() >= ready_at_; };
   if (!seats().all(holds_entry)) return;
   founding_ = false;
   prove_self();
@@ -98,7 +98,7 @@ void Raft::found() {
 // that it committed so.
 void Raft::seek_company() {
   const auto is_close = [&](Replica id) {
-    return id == self_ || (peer(id).witness != 0 && peer(id).feed.synced() >= peer(id).witness);
+    return id == self_ || (peer(id).witness != 0 && peer(id).progress.synced() >= peer(id).witness);
   };
   if (seats().voters.size() == 1 || !seats().most(is_close)) return;
   alone_ = false;

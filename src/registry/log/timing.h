@@ -33,4 +33,21 @@ struct Timing {
   Nanos longest_election = 4s;
 };
 
+// Handing the lead to a swifter replica.
+// A handover holds takes up for three round trips, so the gain must be clear and the lead must have settled.
+inline constexpr Nanos kHarmlessDrag = 1ms;
+inline constexpr Nanos kLeastReign = 2s;
+
+// Measuring the other replicas.
+inline constexpr Nanos kSilencePeriod = 15s;   // a stall counts for one or two of these, since stalls recur
+inline constexpr Nanos kDragWindow = 2s;       // delays fade over this time, so that only lasting ones add up
+inline constexpr Nanos kDragRemembered = 60s;  // so that the lead does not soon return to a slow replica
+inline constexpr Nanos kLongestDelay = 60ms;   // so that no one stall makes a replica slow
+// Patience with a large message allows for a link of 10 Mbit/s, or by measurement for one down to 100 kbit/s.
+inline constexpr Nanos kLeastPerByte = 800ns;
+inline constexpr Nanos kMostPerByte = 80us;
+
+// The disk.
+inline constexpr Nanos kRetryFailedWrite = 200ms;  // so that a full disk is not tried without rest
+
 }  // namespace fabric::log

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "registry/log/feed.h"
+#include "registry/log/progress.h"
 
 namespace fabric::log {
 

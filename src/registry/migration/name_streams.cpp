@@ -57,13 +57,13 @@ void name_streams(std::span<pb::Piece> pieces) {
     }
   }
   if (inputs.empty()) return;
-  pb::Catalog catalog;
-  if (!catalog.ParseFromString(catalog_bytes)) throw FormatError();
+  const std::optional<Catalog> catalog = Catalog::read(catalog_bytes);
+  if (!catalog) throw FormatError();
   TagsByFlow streams;
   std::map<FlowId, const pb::Setting*> input_of;
   for (const pb::Setting* input : inputs) {
     for (const auto& [flow, stream] :
-         by_flow({{input->key(), tag_of(input->values(0).content())}}, catalog)) {
+         by_flow({{input->key(), tag_of(input->values(0).content())}}, *catalog)) {
       streams[flow] = stream;
       input_of[flow] = input;
     }

@@ -6,11 +6,13 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "registry/evidence/annex.h"
+#include "registry/evidence/doubts.h"
 #include "registry/evidence/evidence.h"
 #include "registry/evidence/gleanings.h"
 #include "registry/evidence/lateness.h"
 #include "registry/evidence/possible_routes.h"
 #include "registry/evidence/sittings.h"
+#include "registry/evidence/stored_lamps.h"
 #include "registry/evidence/transit.h"
 #include "registry/migration/migration.h"
 #include "registry/planning/reservations.h"
@@ -71,8 +73,10 @@ struct Context {
       check_setting;                // why it is refused, or nothing; may be unset
   Revision used_off_timelines = 0;  // no later entry changes a setting, or has a take to a third party
   Sittings sittings;
+  StoredLamps stored_lamps;
   Gleanings gleanings;
   Lateness lateness{plant};
+  Doubts doubts{plant};
   Standby standby;
 
   void advance(LocalTime time) {
@@ -82,6 +86,7 @@ struct Context {
 
   SteadyTime steady() const { return evidence.clock().now(); }
   PlantTime time() const { return clock.plant_time(now); }
+  PlantTime time_after_work() const { return time() + io.worked_since(now); }  // when a message would leave
   // For dating what happens: after a gap, the time as it would be if that had been a step.
   PlantTime earliest_time() const { return time() - clock.leap(now); }
   Era era() const { return {state.lineage(), log->epoch()}; }

@@ -3,20 +3,37 @@
 #include <fmt/format.h>
 
 #include "control/timing.h"
-#include "plant/describe.h"
+#include "plant/readiness.h"
 #include "registry/planning/head_start.h"
+#include "registry/planning/timing.h"
+#include "registry/planning/trust.h"
+#include "registry/planning/warnings.h"
 
 namespace fabric::registry {
 namespace {
 
-constexpr int kFramesForASlowNode = 2;
+constexpr int kFramesForASlowNode = 2;  // a forecast allows no more: arming is then quicker
+
+// If most nodes are further off than is known, it is the leader that has moved. Its entry then crosses the
+// extra distance to a follower, and comes back.
+Nanos detour_of(const Armed& armed) {
+  if (armed.detours.empty()) return 0ns;
+  const bool most = 2 * std::ranges::count(armed.detours, 0ns) <= std::ssize(armed.detours);
+  return std::ranges::max(armed.detours) * (most ? 2 : 1);
+}
 
 }  // namespace
 
-std::string CutScheduler::name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan) {
-  const Hinted hinted = earlier.value_or(Hinted{context_.self, context_.time()});
-  Parties parties = parties_to(request, plan, hinted);
-  const Steps steps = time_steps(request, plan, parties, hinted);
+std::string CutScheduler::name_frame(const SalvoRequest& request, std::optional<Hinted> earlier,
+                                     const Armed* armed, Plan& plan) {
+  const Hinted hinted =
+      armed != nullptr ? armed->hinted : earlier.value_or(Hinted{context_.self, context_.time_after_work()});
+  if (armed != nullptr) {  // its flows are joined, however busy the plant has become since
+    plan.joins_from = {};
+    plan.hintless = false;
+  }
+  Parties parties = parties_to(request, plan, hinted, armed);
+  const Steps steps = time_steps(request, plan, parties, hinted, armed);
   const FrameNumber earliest = earliest_frame(request, plan, parties, steps);
   const FrameNumber frame = request.frame.value_or(earliest);
   if (frame < earliest) {
@@ -32,17 +49,25 @@ std::string CutScheduler::name_frame(const SalvoRequest& request, std::optional<
   const auto [cut, last_cut] = first_and_last_cut(parties, frame);
   const bool keeps_its_turn =
       plan.crowding && joins_at_once(context_, request);  // or later hints would overtake it
-  const bool hints = steps.hintable && (earlier || keeps_its_turn ||
-                                        last_cut <= hinted.at + timing::kHintWait || cut < steps.unhinted);
+  Nanos extra{0};
+  for (const auto& [node, party] : parties) extra = std::max(extra, party.extra);
+  const bool hints =
+      steps.hintable && (earlier || armed != nullptr || keeps_its_turn ||
+                         last_cut <= hinted.at + timing::kHintWait || cut < steps.unhinted + extra);
   const bool held_back = hints && last_cut <= steps.held_until;
+  plan.reach_by = cut - (held_back ? timing::kLastChance : hints ? steps.write_ahead : steps.notice);
+  if (!request.frame) {
+    plan.forecast.set_routes(steps.routes);
+    plan.forecast.set_entry_at(epoch_ns(steps.entry));
+  }
+  if (armed != nullptr) return {};
+
   plan.seconding = steps.routes > 1 && hinted.by != context_.self;
   plan.needs_hint = hints && (!earlier || plan.seconding);
-  plan.reach_by = cut - (held_back ? timing::kLastChance : hints ? steps.write_ahead : steps.notice);
   if (hints && hinted.by == context_.self && steps.routes > 1 && plant_.replicas.size() > 1)
     plan.hints_by = hints_by(steps, cut);
   if (request.frame) return {};
-  plan.forecast.set_routes(steps.routes);
-  plan.forecast.set_entry_at(epoch_ns(steps.entry));
+  plan.armable = may_be_armed(request, plan);
   if (hints) plan.forecast.set_hint_at(epoch_ns(steps.hint));
   // Media with time to spare would only blur the measure of that which has none.
   if (steps.media + steps.media_margin.safe > steps.entry) plan.forecast.set_media_at(epoch_ns(steps.media));
@@ -50,7 +75,7 @@ std::string CutScheduler::name_frame(const SalvoRequest& request, std::optional<
 }
 
 CutScheduler::Parties CutScheduler::parties_to(const SalvoRequest& request, const Plan& plan,
-                                               const Hinted& hinted) const {
+                                               const Hinted& hinted, const Armed* armed) const {
   Parties parties;
   parties.reserve(std::min(plan.fetch.size(), plant_.processes.size()));
   for (std::size_t i = 0; i < plan.fetch.size(); ++i) {
@@ -59,11 +84,15 @@ CutScheduler::Parties CutScheduler::parties_to(const SalvoRequest& request, cons
     const Destination& destination = plant_.destinations[route.destination];
     Party& party = parties[destination.node];
     const auto alike = [&](const Destination* other) {
-      return other->rate == destination.rate && other->link_offset == destination.link_offset;
+      return other->rate == destination.rate && other->link_offset == destination.link_offset &&
+             other->offset_changes == destination.offset_changes;
     };
     if (std::ranges::none_of(party.grids, alike)) party.grids.push_back(&destination);
     party.fetch = std::max(party.fetch, plan.fetch[i]);
     ++party.routes;
+    const auto& flows = request.routes[i].flows;
+    party.in_order = std::max(party.in_order, long_enough_at(plant_, context_.transit.paths(), destination,
+                                                             {flows.data(), flows.size()}, context_.time()));
     if (!request.frame) party.in_order = std::max(party.in_order, after_earlier_takes(route.destination));
   }
   if (parties.empty()) return parties;
@@ -72,23 +101,46 @@ CutScheduler::Parties CutScheduler::parties_to(const SalvoRequest& request, cons
     party.slowness = context_.lateness.of_node(context_.steady(), node);
     least = std::min(least, party.slowness.own());
   }
-  // A node that is left behind is sure to fail, so one that will probably make it is waited for.
-  const Nanos most = least + kFramesForASlowNode * frame_period(plant_.house_rate);
+  const Nanos network = network_margin(parties);  // every margin has this much already
+  const Nanos most = kFramesForASlowNode * frame_period(plant_.house_rate);
   for (auto& [node, party] : parties) {
     const Slowness& slow = party.slowness;
-    party.left_behind = !request.require_all && !request.frame && slow.usual() > most;
-    const Nanos limit = party.left_behind || request.require_all ? Nanos::max() : most;
-    party.extra = std::min(std::max(slow.delay, request.frame ? 0ns : std::min(slow.lag, most)), limit);
+    const bool is_unready = armed != nullptr && !armed->called_off && armed->unready.contains(node);
+    party.left_behind =
+        is_unready || (!request.require_all && !request.frame && slow.delay > least + timing::kArmingWait);
+    if (party.left_behind) {
+      party.extra = least;
+      continue;
+    }
+    const Nanos lag = std::min(slow.lag - network, least + most);
+    if (armed != nullptr) {
+      party.extra = std::max(lag - detour_of(*armed), 0ns);
+      continue;
+    }
+    // A frame that was asked for is not refused to all for the sake of one.
+    party.extra = !request.frame        ? std::max(slow.delay, lag)
+                  : request.require_all ? slow.delay
+                                        : std::min(slow.delay, least + most);
     // What comes during a stall waits to be read, and a head start has its media waiting at its router.
-    const Nanos stalled = request.frame ? 0ns : std::min(slow.stalled, limit - party.extra);
+    const Nanos stalled = request.frame ? 0ns : std::min(slow.stalled, most);
     party.awake = hinted.at + context_.transit.between(hinted.by, node).value_or(0ns) + stalled +
                   (plan.moving ? party.fetch : 0ns) + timing::kLastChance;
   }
   return parties;
 }
 
+// A host's network can stand still while its processes are on time. Arming cannot help the entry past that.
+Nanos CutScheduler::network_margin(const Parties& parties) const {
+  std::vector<Nanos> hold_ups;
+  for (const auto& [node, party] : parties) {
+    if (plant_.processes[node].host != plant_.processes[context_.self].host)
+      context_.lateness.add_hold_ups(context_.steady(), node, hold_ups);
+  }
+  return margin_for_hold_ups(std::move(hold_ups));
+}
+
 CutScheduler::Steps CutScheduler::time_steps(const SalvoRequest& request, const Plan& plan,
-                                             const Parties& parties, Hinted hinted) {
+                                             const Parties& parties, Hinted hinted, const Armed* armed) {
   Steps steps{.hinted = hinted};
   if (parties.empty()) return steps;
   std::vector<ProcessId> nodes;
@@ -96,7 +148,6 @@ CutScheduler::Steps CutScheduler::time_steps(const SalvoRequest& request, const 
   for (const auto& [node, party] : parties) {
     nodes.push_back(node);
     steps.routes += party.routes;
-    if (party.left_behind) continue;
     const Nanos ahead = party.slowness.write_ahead;
     const PlantTime hint = hinted.at + context_.transit.between(hinted.by, node).value_or(0ns);
     steps.hint = std::max(steps.hint, hint);
@@ -105,12 +156,16 @@ CutScheduler::Steps CutScheduler::time_steps(const SalvoRequest& request, const 
     steps.notice = std::max({steps.notice, ahead, party.fetch + timing::kLastChance});
   }
   const Transit::Entry way = context_.transit.entry(context_.self, nodes);
-  steps.entry = context_.time() + way.soonest + overrun_ + (plan.flooded ? timing::kPushGather : 0ns);
-  set_margins(request, plan, steps);
-  // The second soonest push is needed only if a replica fails, so it has only the typical margin.
+  const Nanos detour = armed != nullptr ? std::max(detour_of(*armed) - overrun(), 0ns) : 0ns;
+  // The checks that are done are no matter for a margin, however long they took.
+  steps.entry = context_.time_after_work() + way.soonest + overrun() + detour +
+                (plan.flooded ? timing::kPushGather : 0ns);
+  set_margins(request, plan, parties, steps);
+  // The second soonest push is needed only if a replica fails, so it has only the typical margin. It is timed
+  // by what is measured, which may have a detour in it already, but the other way.
   Margin& margin = steps.entry_margin;
-  margin.safe = std::max(
-      margin.safe, way.assured - way.soonest + std::max(margin.typical, timing::push_noise(steps.routes)));
+  margin.safe = std::max(margin.safe, std::max(way.assured - way.soonest - detour, 0ns) +
+                                          std::max(margin.typical, timing::push_noise(steps.routes)));
   // A replica vouches for several routes only with time in hand.
   if (steps.routes > 1) margin.safe += timing::kLastChance;
 
@@ -119,9 +174,15 @@ CutScheduler::Steps CutScheduler::time_steps(const SalvoRequest& request, const 
   // This replica's own hints, which are still to leave, will be for the frame that it names.
   const PlantTime soonest = hinted.not_before == PlantTime{} ? PlantTime::max() - timing::kHintLife
                                                              : std::max(hinted.at, hinted.not_before);
-  steps.held_until = soonest + timing::kHintWait;
-  steps.hintable = !plan.hintless && request.routes.size() <= timing::kMostHinted &&
+  steps.held_until = soonest + timing::hint_wait(armed != nullptr);
+  steps.hintable = !plan.hintless && (armed != nullptr || request.routes.size() <= timing::kMostHinted) &&
                    steps.entry + steps.entry_margin.safe < soonest + timing::kHintLife;
+  if (armed != nullptr) {
+    steps.media_margin = steps.hint_margin = {};
+    steps.held_back =
+        armed->called_off ? steps.entry + margin.safe + timing::kHintWait : armed->written + 1ns;
+    return steps;
+  }
   steps.media =
       steps.hintable ? hinted.at + time_for_media(context_, hinted.by, request, plan) : joined + steps.notice;
   if (steps.hintable && steps.routes > 1)
@@ -173,7 +234,6 @@ PlantTime CutScheduler::when_hinted(Hinted second, const SalvoRequest& request, 
   PlantTime ready =
       second.at + time_for_media(context_, second.by, request, plan) + steps.media_margin.typical;
   for (const auto& [node, party] : parties) {
-    if (party.left_behind) continue;
     const PlantTime hint = second.at + context_.transit.between(second.by, node).value_or(0ns);
     ready = std::max(ready, hint + party.slowness.write_ahead + steps.hint_margin.typical);
   }
@@ -181,8 +241,9 @@ PlantTime CutScheduler::when_hinted(Hinted second, const SalvoRequest& request, 
 }
 
 // A process's stalls count only beyond the time that its part has to spare. Media that has a second plane
-// goes round a router that stalls, and each node's stalls are allowed for by themselves.
-void CutScheduler::set_margins(const SalvoRequest& request, const Plan& plan, Steps& steps) {
+// goes round a router that stalls.
+void CutScheduler::set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties,
+                               Steps& steps) {
   const Nanos frame = frame_period(plant_.house_rate);
   boost::container::flat_map<ProcessId, Nanos> spare;
   const auto weigh = [&](ProcessId process, Nanos time) {
@@ -208,9 +269,18 @@ void CutScheduler::set_margins(const SalvoRequest& request, const Plan& plan, St
   if (steps.hinted.by == context_.self) weigh(context_.self, 0ns);
   steps.hint_margin = margin(Step::hint, timing::kWakeUp);
 
+  // A node must be awake at some time between the last step and the frame, to write that ahead of its time.
+  const auto weigh_nodes = [&] {
+    for (const auto& [node, party] : parties) weigh(node, timing::kStillOnTime);
+  };
   weigh(context_.self, 0ns);
-  steps.entry_margin = margin(Step::entry, timing::kWakeUp);
+  weigh_nodes();
+  steps.entry_margin =
+      margin(Step::entry,
+             std::max(timing::kWakeUp,
+                      plan.in_flood && !request.frame ? context_.lateness.of_flood(context_.steady()) : 0ns));
 
+  weigh_nodes();
   if (steps.hinted.by == context_.self) weigh(context_.self, 0ns);
   const Nanos longest = std::ranges::max(plan.fetch);
   for (std::size_t i = 0; i < plan.fetch.size(); ++i) {
@@ -227,6 +297,9 @@ void CutScheduler::set_margins(const SalvoRequest& request, const Plan& plan, St
     }
   }
   steps.media_margin = margin(Step::media, timing::kWakeUp);
+  const Nanos network = request.frame ? 0ns : network_margin(parties);
+  for (Margin* each : {&steps.hint_margin, &steps.entry_margin, &steps.media_margin})
+    each->safe = std::max(each->safe, network);
 }
 
 FrameNumber CutScheduler::earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
@@ -246,16 +319,14 @@ FrameNumber CutScheduler::earliest_frame(const SalvoRequest& request, const Plan
   const auto when_all_can = [&](PlantTime ready) {
     PlantTime all = std::max(plan.relayable, (request.frame ? context_.time() : steps.hinted.at) + 1ns);
     for (auto& [node, party] : parties) {
-      const Nanos ahead = std::max(party.slowness.write_ahead - steps.write_ahead, 0ns);
-      party.ready =
-          std::max({std::max(ready + ahead, party.awake) + party.extra, party.in_order, fetched_for});
+      const PlantTime own =
+          std::max({std::max(ready, party.awake) + party.extra, party.in_order, fetched_for});
       all = std::max(all, party.in_order);
-      if (party.left_behind) continue;
       // A destination waits for its own next frame, so the instant need only follow the one before that.
       // Settings take effect at the instant itself.
-      if (!request.settings.empty()) all = std::max(all, party.ready);
+      if (!request.settings.empty()) all = std::max(all, own);
       for (const Destination* grid : party.grids)
-        all = std::max(all, due_at(*grid, first_due(*grid, party.ready) - 1) + 1ns);
+        all = std::max(all, due_at(*grid, first_due(*grid, own) - 1) + 1ns);
     }
     return frame_from(all);
   };
@@ -288,19 +359,20 @@ void CutScheduler::name_routes(Plan& plan, const Parties& parties) const {
     route.frame = first_due(destination, plan.result.time);
     if (route.state != TakeState::accepted) continue;
     const Party& party = parties.at(destination.node);
-    const FrameNumber own = first_due(destination, party.ready);
-    if (!party.left_behind || own <= route.frame) continue;
-    route.frame = own;
-    route.rescheduled = true;
-    route.reason +=
-        fmt::format("{}it cuts later than the rest: its node, \"{}\", is running {} behind",
-                    route.reason.empty() ? "" : "; ", plant_.processes[destination.node].name,
-                    describe_ms(std::chrono::round<std::chrono::milliseconds>(party.slowness.own())));
+    if (!party.left_behind) continue;
+    add_warning(route.reason,
+                describe_unready(plant_, destination.node) + ", so it may cut later than the rest");
+    // A node that has stalled may still make the frame. One that is measured to be this far behind would
+    // surely miss it, and a lock withdraws a take that misses.
+    if (const Nanos behind = party.slowness.delay - party.extra; behind > timing::kArmingWait) {
+      route.frame = first_due(destination, due_at(destination, route.frame) + behind + party.fetch);
+      route.rescheduled = true;
+    }
   }
 }
 
 PlantTime CutScheduler::entry_arrival(std::span<const ProcessId> nodes) {
-  return context_.time() + context_.transit.entry(context_.self, nodes).assured + overrun_;
+  return context_.time() + context_.transit.entry(context_.self, nodes).assured + overrun();
 }
 
 PlantTime CutScheduler::earliest(std::span<const DestinationId> destinations) {
@@ -367,20 +439,30 @@ void CutScheduler::note_proposed(const SalvoRequest& request, const Plan& plan) 
 void CutScheduler::note_commit(SteadyTime proposed) {
   if (proposed < last_commit_ || !context_.log->leading()) return;
   last_commit_ = context_.steady();
-  const Nanos time = last_commit_ - proposed;
-  overruns_[commits_++ % overruns_.size()] = std::max(time - context_.transit.commit(context_.self), 0ns);
-  auto sorted = overruns_;
-  std::ranges::sort(sorted);
-  overrun_ = sorted[sorted.size() / 2];
+  last_commits_[commits_++ % last_commits_.size()] = {last_commit_ - proposed,
+                                                      context_.transit.commit(context_.self)};
+}
+
+// Links that have since been measured as longer must not be allowed for twice.
+Nanos CutScheduler::overrun_of(Commit commit) const {
+  if (commit.took <= commit.expected) return 0ns;
+  return std::max(commit.took - std::max(commit.expected, context_.transit.commit(context_.self)), 0ns);
+}
+
+Nanos CutScheduler::overrun() const {
+  std::array<Nanos, std::tuple_size_v<decltype(last_commits_)>> overruns;
+  std::ranges::transform(last_commits_, overruns.begin(), [&](Commit each) { return overrun_of(each); });
+  std::ranges::sort(overruns);
+  return overruns[overruns.size() / 2];
 }
 
 Nanos CutScheduler::recovered_by() const {
-  return std::max(overrun_ - overruns_[(commits_ + overruns_.size() - 1) % overruns_.size()], 0ns);
+  const Commit last = last_commits_[(commits_ + last_commits_.size() - 1) % last_commits_.size()];
+  return std::max(overrun() - overrun_of(last), 0ns);
 }
 
 bool CutScheduler::wants_commit() const {
-  constexpr Nanos kNoticeable = 20ms;
-  return overrun_ > kNoticeable && context_.steady() - last_commit_ > timing::kContact;
+  return overrun() > timing::kNoticeableOverrun && context_.steady() - last_commit_ > timing::kContact;
 }
 
 }  // namespace fabric::registry

@@ -14,8 +14,10 @@ class CutScheduler {
 
   void take_edition() { last_at_once_.resize(plant_.destinations.size()); }
 
-  // For the plan's accepted routes. Returns why not, if the frame that was asked for is too soon.
-  std::string name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan);
+  // For the plan's accepted routes. Returns why not, if the frame that was asked for is too soon. A salvo
+  // that was `armed` has only its entry to wait for.
+  std::string name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, const Armed* armed,
+                         Plan& plan);
 
   // A take asked for at once never goes before another that was.
   void note_proposed(const SalvoRequest& request, const Plan& plan);
@@ -39,8 +41,7 @@ class CutScheduler {
     Slowness slowness;
     Nanos extra{0};            // by which all its steps are late
     PlantTime awake;           // it has had its hint and joined, in spite of its stalls
-    bool left_behind = false;  // the others do not wait for it
-    PlantTime ready;
+    bool left_behind = false;  // it was armed and is not ready, so the others wait no longer
     boost::container::small_vector<const Destination*, 2> grids;  // one of each rate and link offset
   };
   using Parties = boost::container::flat_map<ProcessId, Party>;
@@ -64,11 +65,21 @@ class CutScheduler {
     bool hintable = false;
   };
 
-  Parties parties_to(const SalvoRequest& request, const Plan& plan, const Hinted& hinted) const;
-  Steps time_steps(const SalvoRequest& request, const Plan& plan, const Parties& parties, Hinted hinted);
+  struct Commit {
+    Nanos took{0};
+    Nanos expected{0};
+  };
+
+  Nanos overrun_of(Commit commit) const;
+  Nanos overrun() const;  // the median of the last commits'
+  Parties parties_to(const SalvoRequest& request, const Plan& plan, const Hinted& hinted,
+                     const Armed* armed) const;
+  Nanos network_margin(const Parties& parties) const;
+  Steps time_steps(const SalvoRequest& request, const Plan& plan, const Parties& parties, Hinted hinted,
+                   const Armed* armed);
   static PlantTime hints_by(const Steps& steps, PlantTime cut);
   static PlantTime last_join(const Plan& plan, const Parties& parties);  // of a salvo that must wait to join
-  void set_margins(const SalvoRequest& request, const Plan& plan, Steps& steps);
+  void set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties, Steps& steps);
   PlantTime when_seconded(const SalvoRequest& request, const Plan& plan, const Parties& parties,
                           const Steps& steps);
   PlantTime when_hinted(Hinted second, const SalvoRequest& request, const Plan& plan, const Parties& parties,
@@ -84,10 +95,9 @@ class CutScheduler {
   Context& context_;
   const Plant& plant_;
   std::vector<PlantTime> last_at_once_;  // by destination
-  std::array<Nanos, 5> overruns_{};      // of the last commits
+  std::array<Commit, 5> last_commits_{};
   std::size_t commits_ = 0;
   SteadyTime last_commit_;
-  Nanos overrun_{0};  // their median
 };
 
 }  // namespace fabric::registry

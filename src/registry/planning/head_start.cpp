@@ -3,13 +3,10 @@
 #include <map>
 
 #include "control/timing.h"
+#include "registry/planning/timing.h"
 
 namespace fabric::registry {
 namespace {
-
-constexpr Nanos kWorthAStart = 1ms;
-constexpr Nanos kWorthAnOffer = 8ms;  // its backfill crosses the link twice, since the join asks again
-constexpr Nanos kOfferGuard = 2ms;    // media that overtakes the word of it is dropped
 
 using Hop = Transit::Hop;
 
@@ -68,16 +65,17 @@ Nanos follow(Context& context, ProcessId sender, Join join, Start start, Offer o
     const Hop& port = context.transit.hop(at, *upstream);
     Nanos subscribed = joined + port.up + timing::kPerHop;
     const Nanos told = reported[port.peer].most.value_or(subscribed) + timing::kPerHop;
-    const bool overtakes = told + kWorthAnOffer <= subscribed;
-    const Nanos worth = join.pressing && way_back + port.down > kWorthAStart ? timing::kPerHop : kWorthAStart;
+    const bool overtakes = told + timing::kWorthAnOffer <= subscribed;
+    const Nanos worth =
+        join.pressing && way_back + port.down > timing::kWorthAStart ? timing::kPerHop : timing::kWorthAStart;
     const bool starts = (join.hurried ? overtakes : told + worth <= subscribed) && port.to_router;
     if (starts || (hop == 0 && join.stalls && port.to_router)) start(port.peer);
     const Nanos next_joined = starts ? told : subscribed;
     if (overtakes) {
       overtake(port);
-      const Nanos heard = joined + kOfferGuard + context.lateness.of_node(context.steady(), at).own();
+      const Nanos heard = joined + timing::kOfferGuard + context.lateness.of_node(context.steady(), at).own();
       const Nanos wait = std::max(heard - port.least_down - reported[port.peer].least, 0ns);
-      if (told + wait + kWorthAnOffer <= subscribed) {
+      if (told + wait + timing::kWorthAnOffer <= subscribed) {
         offer(port, wait, hop);
         subscribed = told + wait;
       }
@@ -96,7 +94,7 @@ Nanos time_saved(Context& context, ProcessId sender, const RouteRequest& route) 
   const Nanos hint = context.transit.between(sender, node).value_or(0ns);
   Nanos without = hint;
   Nanos with = hint;
-  for (const FlowId flow : route.flows) {
+  for (const FlowId flow : whole_flows(route.flows)) {
     if (!is_flow(flow)) continue;
     const auto fetch = fetch_of(context, route, flow);
     if (!fetch) continue;
@@ -206,14 +204,14 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
     captured = std::min(captured, frame_start(first_due(destination, not_before), destination.rate));
     for (const FlowId flow : request.routes[i].flows) {
       if (is_flow(flow))
-        needs.push_back(
-            {&request.routes[i], flow, reported[context.transit.paths().origin(flow)].most.value_or(0ns)});
+        needs.push_back({&request.routes[i], whole_flow(flow),
+                         reported[context.transit.paths().origin(flow)].most.value_or(0ns)});
     }
   }
   if (needs.empty()) return;
 
   // The farthest sources' words leave before the rest are worked out.
-  const Nanos far = std::ranges::max(needs, {}, &Need::distance).distance - kWorthAStart;
+  const Nanos far = std::ranges::max(needs, {}, &Need::distance).distance - timing::kWorthAStart;
   const auto rest =
       std::partition(needs.begin(), needs.end(), [&](const Need& need) { return need.distance >= far; });
   Words words(context, captured, doubts);

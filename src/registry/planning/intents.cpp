@@ -42,7 +42,7 @@ bool is_stale(const Context& context, const SalvoRequest& request) {
   }
   const Plant& plant = context.plant;
   if (request.edition.value_or(plant.edition.number()) >= plant.edition.number()) return false;
-  const auto is_removed = [&](FlowId flow) { return flow < plant.flows.size() && plant.flows[flow].removed; };
+  const auto is_removed = [&](FlowId flow) { return plant.has_flow(flow) && plant.flows[flow].removed; };
   return std::ranges::any_of(request.routes, [&](const RouteRequest& route) {
     return !route.refusal.empty() || std::ranges::any_of(route.flows, is_removed) ||
            (route.destination < plant.destinations.size() && plant.destinations[route.destination].removed);

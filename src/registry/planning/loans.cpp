@@ -2,6 +2,7 @@
 
 #include "control/input_stream.h"
 #include "control/timing.h"
+#include "registry/planning/timing.h"
 
 namespace fabric::registry {
 namespace {
@@ -12,7 +13,7 @@ constexpr Nanos kUsualSettling = 2 * (timing::kReportPeriod + timing::kSettlePer
 // What is replaced by takes that are under way, or due before `since`, does not count.
 bool is_routed(const Plant& plant, const State& state, std::span<const FlowId> any_of, PlantTime since) {
   const auto has_one = [&](const Flows& flows) {
-    return std::ranges::find_first_of(flows, any_of) != flows.end();
+    return std::ranges::find_first_of(flows, any_of, {}, whole_flow) != flows.end();
   };
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
     Flows route = state.timeline(id).base;
@@ -33,7 +34,7 @@ void for_each_named(const Plant& plant, const State& state, const auto& visit) {
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
     const auto note = [&](const Flows& flows) {
       for (const FlowId flow : flows) {
-        if (is_flow(flow) && plant.flows[flow].spare) visit(id, flow);
+        if (is_flow(flow) && plant.flows[flow].spare) visit(id, whole_flow(flow));
       }
     };
     note(state.timeline(id).base);
@@ -47,7 +48,7 @@ Loans::Together lent_together(const Plant& plant, const State& state) {
   const auto note = [&](DestinationId id, const Flows& flows, PlantTime from) {
     std::map<ProcessId, std::vector<FlowId>> by_node;
     for (const FlowId flow : flows) {
-      if (is_loan(plant, id, flow)) by_node[plant.flows[flow].node].push_back(flow);
+      if (is_loan(plant, id, flow)) by_node[plant.flows[flow].node].push_back(whole_flow(flow));
     }
     for (const auto& [node, spares] : by_node) {
       PlantTime& first = together[node].try_emplace(spares, from).first->second;
@@ -95,8 +96,8 @@ bool is_resting(const Context& context, FlowId flow) {
 
 // Its node hears with its next grant, joins the stream, and waits for a whole picture and a full buffer.
 Nanos time_to_wake(const Context& context, FlowId flow, Rate rate) {
-  constexpr Nanos kToJoin = 100ms;
-  return timing::kReportPeriod + kToJoin + 3 * frame_period(rate) + time_to_fill(context, flow);
+  return timing::kReportPeriod + timing::kTimeToJoinGroup + 3 * frame_period(rate) +
+         time_to_fill(context, flow);
 }
 
 Nanos time_to_fill(const Context& context, FlowId spare) {

@@ -5,12 +5,11 @@
 
 #include "plant/describe.h"
 #include "plant/timing.h"
+#include "registry/planning/timing.h"
 
 namespace fabric::registry {
 namespace {
 
-// Nodes report a salvo's cuts at different moments, so an alarm needs two surveys, a few reports apart.
-constexpr Nanos kOverbookingSurvey = 500ms;
 constexpr std::size_t kMostRoutesNamed = 8;
 
 struct Crossing {
@@ -25,7 +24,7 @@ std::map<FlowTrees::Way, Crossing> crossings_of_full_ways(const Context& context
   std::map<FlowTrees::Way, Crossing> crossings;
   for (const DestinationId id : present(plant.destinations)) {
     const Destination& destination = plant.destinations[id];
-    for (const FlowId flow : context.evidence.observation(id)->active) {
+    for (const FlowId flow : whole_flows(context.evidence.observation(id)->active)) {
       for (const Plane plane : kPlanes) {
         if (!is_flow(flow) || !destination.planes.has(plane)) continue;
         for (const Port& port : context.transit.paths().path(destination.node, flow, plane)) {
@@ -56,7 +55,7 @@ std::string name_routes(const Plant& plant, std::span<const DestinationId> desti
 
 void OverbookingWatch::poll(Context& context) {
   if (context.steady() < next_survey_) return;
-  next_survey_ = context.steady() + kOverbookingSurvey;
+  next_survey_ = context.steady() + timing::kOverbookingSurvey;
   const Plant& plant = context.plant;
   const FlowTrees& trees = context.reservations.admission().trees();
   const std::set<FlowTrees::Way> found_before = std::exchange(found_, {});

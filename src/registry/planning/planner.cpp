@@ -6,6 +6,8 @@
 #include "control/timing.h"
 #include "registry/planning/intents.h"
 #include "registry/planning/spare_streams.h"
+#include "registry/planning/trust.h"
+#include "registry/planning/warnings.h"
 
 namespace fabric::registry {
 namespace {
@@ -24,6 +26,12 @@ std::string check_settings(const Context& context, const SalvoRequest& request) 
 }
 
 }  // namespace
+
+bool Armed::covers(const Plan& plan) const {
+  return std::ranges::equal(routes, plan.result.routes, [](bool asked, const RouteResult& route) {
+    return asked || route.state != TakeState::accepted;
+  });
+}
 
 SalvoResult blank_result(const SalvoRequest& request, PlantTime asked) {
   return {.id = request.id,
@@ -77,10 +85,30 @@ std::optional<Hinted> Planner::as_heard(ProcessId follower, const pb::Request& r
   return Hinted{follower, std::max(claimed, left - hinting), decode_time(request.not_before())};
 }
 
-Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
+bool Planner::is_fresh(const Hinted& hinted) const {
+  const Nanos way = context_.transit.between(context_.self, hinted.by).value_or(0ns);
+  return hinted.at > context_.time() - way - timing::kHintWait / 4 && hinted.at < context_.time() + 1ms;
+}
+
+// A flood leaves no time to survey it as well.
+bool Planner::seconds_unchecked(const SalvoRequest& request, const Hinted& hinted) {
+  return hinted.by != context_.self && is_fresh(hinted) && !rush_.is_near_flood(context_.steady()) &&
+         is_roomy(request);
+}
+
+Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted, const Armed* armed) {
+  return plan(request, hinted, armed, armed);
+}
+
+Plan Planner::plan_another_round(const SalvoRequest& request, const Armed& unfinished) {
+  return plan(request, std::nullopt, &unfinished, nullptr);
+}
+
+Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted, const Armed* found_valid,
+                   const Armed* armed) {
   context_.reservations.finish(context_.time());
   const bool roomy = is_roomy(request);
-  Plan plan = check_routes(request, Check::everything);
+  Plan plan = check_routes(request, Check::everything, found_valid);
   plan.roomy = roomy;
   plan.undecided = plan.undecided || under_way_.contests_a_port(request);
   plan.moving =
@@ -113,12 +141,27 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   } else if (request.frame && context_.state.history().crowded()) {
     reject_all(request, plan, Refusal::invalid, "too many salvos are scheduled already");
   } else {
-    const Nanos way = hinted ? context_.transit.between(context_.self, hinted->by).value_or(0ns) : 0ns;
-    const bool fresh = hinted && hinted->at > now - way - timing::kHintWait / 4 && hinted->at < now + 1ms;
-    const std::string too_soon = frames_.name_frame(request, fresh ? hinted : std::nullopt, plan);
+    const bool fresh = hinted && is_fresh(*hinted);
+    if (armed != nullptr && !armed->covers(plan)) armed = nullptr;
+    // Arming waits out lost packets, and takes less time over it.
+    if (armed == nullptr && (plan.flooded || !may_be_armed(request, plan)))
+      allow_for_losses(context_, request, plan);
+    const std::string too_soon = frames_.name_frame(request, fresh ? hinted : std::nullopt, armed, plan);
     if (!too_soon.empty()) reject_all(request, plan, Refusal::too_late, too_soon);
   }
   return plan;
+}
+
+void Planner::reject_unready(const SalvoRequest& request, Plan& plan, const std::set<ProcessId>& nodes) {
+  reject_all(request, plan, Refusal::invalid, "all routes were required, and another was rejected");
+  plan = {.result = std::move(plan.result)};
+  plan.result.frame = {};
+  plan.result.time = {};
+  for (RouteResult& route : plan.result.routes) {
+    route.frame = {};
+    if (const ProcessId node = plant_.destinations[route.destination].node; nodes.contains(node))
+      route.reason = describe_unready(plant_, node);
+  }
 }
 
 SalvoResult Planner::dry_run(std::shared_ptr<const SalvoRequest> request) {
@@ -128,12 +171,13 @@ SalvoResult Planner::dry_run(std::shared_ptr<const SalvoRequest> request) {
   return std::move(tried.result);
 }
 
-Plan Planner::check_routes(const SalvoRequest& request, Check check) {
+Plan Planner::check_routes(const SalvoRequest& request, Check check, const Armed* armed) {
   const SteadyTime now = context_.steady();
   const bool small = is_small(request.routes.size());
-  Plan plan = checker_.check_routes(request, check, small && rush_.is_flood(now));
+  Plan plan = checker_.check_routes(request, check, small && rush_.is_flood(now), armed);
   plan.rushed = small ? rush_.is_on(now) : rush_.is_flood(now);
-  plan.flooded = small && rush_.is_near_flood(now);
+  plan.in_flood = rush_.is_near_flood(now);
+  plan.flooded = small && plan.in_flood;
   plan.hintless = gets_no_hints(request) || plan.joins_from != PlantTime{};
   return plan;
 }

@@ -25,9 +25,16 @@ class Planner {
 
   // The hints that a follower says it has sent, if they can be counted on. Call it as its request arrives.
   std::optional<Hinted> as_heard(ProcessId follower, const pb::Request& request);
+  bool seconds_unchecked(const SalvoRequest& request, const Hinted& hinted);  // those, from a survey alone
 
   // Accepted routes hold their capacity until UnderWay::release().
-  Plan plan(const SalvoRequest& request, std::optional<Hinted> hinted);
+  Plan plan(const SalvoRequest& request, std::optional<Hinted> hinted, const Armed* armed = nullptr);
+
+  // Only to be armed again: it excuses outages that began since, but rests on no node's answer.
+  Plan plan_another_round(const SalvoRequest& request, const Armed& unfinished);
+
+  // Refuses a planned salvo that requires all, since these nodes are not ready for it.
+  void reject_unready(const SalvoRequest& request, Plan& plan, const std::set<ProcessId>& nodes);
 
   // The plan of a request of any kind that switches, which holds nothing.
   SalvoResult dry_run(std::shared_ptr<const SalvoRequest> request);
@@ -38,8 +45,11 @@ class Planner {
   using Check = Checker::Check;
 
   bool has_room(const SalvoRequest& request);  // every link could carry all of it
+  bool is_fresh(const Hinted& hinted) const;
   bool is_roomy(const SalvoRequest& request);
-  Plan check_routes(const SalvoRequest& request, Check check);
+  Plan plan(const SalvoRequest& request, std::optional<Hinted> hinted, const Armed* found_valid,
+            const Armed* armed);
+  Plan check_routes(const SalvoRequest& request, Check check, const Armed* armed = nullptr);
   void reject_all(const SalvoRequest& request, Plan& plan, Refusal refusal, const std::string& reason);
 
   Context& context_;

@@ -8,12 +8,11 @@
 #include "control/digest.h"
 #include "control/timing.h"
 #include "registry/planning/head_start.h"
+#include "registry/planning/timing.h"
 #include "registry/state/heading.h"
 
 namespace fabric::registry {
 namespace {
-
-constexpr Nanos kDoubt = 2ms;  // the leader may know of flows that have just begun to play nearer
 
 // Calls `each(node, items)` once for every node that any of `items` concerns.
 template <class Each>
@@ -56,7 +55,8 @@ PlantTime Publisher::earliest_cut(const SalvoRequest& request, const Plan& plan,
   const ProcessId leader = context_.log->leader().value_or(context_.self);
   const Nanos entry =
       context_.transit.at_least(context_.self, leader) + context_.transit.entry(leader, nodes).assured;
-  return context_.time() + std::max(entry, time_for_media(context_, context_.self, request, plan)) - kDoubt;
+  return context_.time() + std::max(entry, time_for_media(context_, context_.self, request, plan)) -
+         timing::kHintDoubt;
 }
 
 // A connection that has lately failed may still be holding messages back.
@@ -67,6 +67,16 @@ bool Publisher::is_in_touch(ProcessId node) const {
 }
 
 std::optional<Hinted> Publisher::hint(SalvoKey key, const SalvoRequest& request, const Plan& plan) {
+  const Hinted hinted = send_hints(key, request, plan);
+  for (std::size_t i = 0; i < request.routes.size(); ++i) {
+    if (plan.result.routes[i].state != TakeState::accepted ||
+        !is_in_touch(context_.plant.destinations[request.routes[i].destination].node))
+      return std::nullopt;
+  }
+  return hinted;
+}
+
+Hinted Publisher::send_hints(SalvoKey key, const SalvoRequest& request, const Plan& plan) {
   std::vector<std::pair<ProcessId, std::uint32_t>> routes;
   boost::container::flat_set<ProcessId, std::less<>, std::vector<ProcessId>> nodes;
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
@@ -75,29 +85,30 @@ std::optional<Hinted> Publisher::hint(SalvoKey key, const SalvoRequest& request,
     nodes.insert(routes.back().first);
   }
   const Hinted hinted{context_.self, context_.time(), earliest_cut(request, plan, nodes.sequence())};
-  send_head_starts(context_, request, plan, hinted.not_before);  // first, since they have furthest to go
+  // First, since they have furthest to go. An armed salvo's frame does not rest on them, so they need no
+  // second.
+  if (plan.round == 0 || !plan.seconding) send_head_starts(context_, request, plan, hinted.not_before);
 
   pb::Control message;
   pb::Hint& hint = *message.mutable_hint();
   hint.set_key(key);
+  hint.set_round(plan.round);
   hint.set_not_before(epoch_ns(hinted.not_before));
   const bool several = routes.size() > 1;
-  if (routes.size() == 1) {
+  if (routes.size() == 1 && plan.round == 0) {
     const bool named = request.frame || plan.result.time != PlantTime{};
-    hint.set_overdue(epoch_ns(hinted.not_before + (named ? 0ns : kDoubt + timing::kWakeUp)));
+    hint.set_overdue(epoch_ns(hinted.not_before + (named ? 0ns : timing::kHintDoubt + timing::kWakeUp)));
   }
-  bool sure = routes.size() == request.routes.size();
   for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
     hint.clear_destinations();
     hint.clear_flows();
     for (std::uint32_t i : group) add_route(hint, request.routes[i]);
     context_.channel.send(node, message);
-    sure = sure && is_in_touch(node);
   });
   // From its election on: it hints what it holds a round trip before it can plan, and then counts on those.
   if (several && context_.log->leader() == context_.self && !plan.seconding)
     tell_followers(message, request, plan);
-  return sure ? std::optional(hinted) : std::nullopt;
+  return hinted;
 }
 
 // A leader cannot tell how long it was held up before its hints left, so its followers time this word. Each
@@ -160,6 +171,18 @@ bool Publisher::hints_were_late(const pb::Entry& entry) {
       hinted_, [&](const auto& notice) { return notice.first == key && notice.second <= deadline; });
 }
 
+// Of three replicas, a follower as a rule knows of a commit before the leader, whose push is then only a
+// copy. In a flood that waits for many more, which spares the thread that all the log's messages pass.
+bool Publisher::pushes_only_copies() const {
+  const auto reaches_all = [&](ProcessId replica) {
+    return replica == context_.self ||
+           (context_.log->hears(replica) && context_.evidence.of(replica).locked &&
+            context_.evidence.of(replica).silent.empty());
+  };
+  return context_.log->leading() && context_.plant.replicas.size() == 3 &&
+         std::ranges::all_of(context_.plant.replicas, reaches_all);
+}
+
 void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>& changed) {
   const bool gathers = rush_.is_flood(context_.steady()) &&
                        (applied.has_settle() || (applied.has_forecast() && is_small(changed.size())));
@@ -173,9 +196,11 @@ void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>&
     destinations.emplace_back(node, destination);
     longest_transit = std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));
   }
+  const bool lingers = gathers && !destinations.empty() && pushes_only_copies();
   if (gathers && !destinations.empty()) {
-    send_by_ = std::min(send_by_, context_.steady() + timing::kPushGather);
-    longest_transit += std::max(send_by_ - context_.steady(), 0ns);
+    send_by_ =
+        std::min(send_by_, context_.steady() + (lingers ? timing::kCopiesGather : timing::kPushGather));
+    if (!lingers) longest_transit += std::max(send_by_ - context_.steady(), 0ns);
   }
 
   const PlantTime now = context_.time();
@@ -187,9 +212,12 @@ void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>&
     late_[revision] = {applied.has_amend() ? applied.amend().key() : digest(applied.salvo().result().id()),
                        now + timing::kRequestLife};
     ++context_.counts.late_entries;
+  } else if (may_split && lingers) {
+    lingering_.push_back(
+        {revision, digest(applied.salvo().result().id()), decode_time(applied.reach_by()) - (arrival - now)});
   }
   pb::Push heading;
-  if (applied.has_forecast()) {
+  if (applied.has_forecast() && !lingers) {
     heading.set_salvo(digest(applied.salvo().result().id()));
     *heading.mutable_forecast() = applied.forecast();
     heading.set_behind((arrival - decode_time(applied.forecast().entry_at())).count());
@@ -233,6 +261,11 @@ SteadyTime Publisher::poll() {
 // A replica that has left service meanwhile sends what a node lacks once it is back.
 void Publisher::send_gathered() {
   send_by_ = SteadyTime::max();
+  for (const Lingering& each : lingering_) {
+    if (context_.time() > each.leave_by)
+      late_[each.entry] = {each.salvo, context_.time() + timing::kRequestLife};
+  }
+  lingering_.clear();
   std::ranges::sort(waiting_);
   for (const ProcessId node : waiting_) {
     for (const DestinationId id : gathered_[node].destinations) context_.state.prefetch_for(id);
@@ -274,6 +307,9 @@ void Publisher::catch_up(ProcessId node, const pb::Report& report) {
   // Even an empty push makes a node drop what it has from another era.
   const bool holds_the_past = !same_era && report.revision() > 0;
   if (!report.locked() || (has >= revisions_[node] && !holds_the_past)) return;
+  // The followers see to it. From here, this node alone might hear of a salvo in time.
+  if (has > 0 && !lingering_.empty()) return;
+  if (!lingering_.empty()) send_gathered();
   std::vector<DestinationId> lacking;
   for (DestinationId destination : context_.plant.processes[node].destinations) {
     if (context_.state.timeline(destination).revision > has) lacking.push_back(destination);
@@ -373,8 +409,8 @@ bool Publisher::is_late(DestinationId destination, const Take& take) const {
     return late != late_.end() && late->second.salvo == take.key;
   }
   const Destination& spec = context_.plant.destinations[destination];
-  return due_at(spec, take.frame) <
-         std::min(resumed_at_, context_.time()) + timing::prefetch(spec.link_offset);
+  return due_at(spec, take.frame) < std::min(resumed_at_, context_.time()) +
+                                        timing::prefetch(spec.times().longest_from(context_.time()));
 }
 
 void Publisher::offer_edition(ProcessId to) {
@@ -393,6 +429,7 @@ void Publisher::probe(ProcessId node) {
 void Publisher::resume() {
   for (const ProcessId node : std::exchange(waiting_, {})) gathered_[node].destinations.clear();
   late_.clear();
+  lingering_.clear();
   last_heading_.Clear();
   unseen_through_ = context_.state.revision();
   resumed_at_ = context_.time();

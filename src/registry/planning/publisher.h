@@ -27,7 +27,9 @@ class Publisher {
   // Sends the edition that this replica runs, to a process that runs an earlier one.
   void offer_edition(ProcessId to);
 
-  // Returns nothing unless the leader can count on them for every route.
+  Hinted send_hints(SalvoKey key, const SalvoRequest& request, const Plan& plan);
+
+  // The same. Returns nothing unless the leader can count on them for every route.
   std::optional<Hinted> hint(SalvoKey key, const SalvoRequest& request, const Plan& plan);
 
   // So that nodes do not go on fetching, outside the accounts, for routes that were rejected.
@@ -61,6 +63,7 @@ class Publisher {
     std::vector<DestinationId> destinations;
   };
 
+  bool pushes_only_copies() const;
   void send_gathered();
   void tell_followers(pb::Control& message, const SalvoRequest& request, const Plan& plan);
   PlantTime earliest_cut(const SalvoRequest& request, const Plan& plan, std::span<const ProcessId> nodes);
@@ -76,11 +79,19 @@ class Publisher {
   bool hangs_on_closing_take(SalvoKey key) const;
   bool is_late(DestinationId destination, const Take& take) const;
 
+  // An entry whose pushes are put off for long. It is late unless they leave in time after all.
+  struct Lingering {
+    Revision entry = 0;
+    SalvoKey salvo = 0;
+    PlantTime leave_by;
+  };
+
   Context& context_;
   const Rush& rush_;
   std::vector<Gathered> gathered_;  // by node
   std::vector<ProcessId> waiting_;  // the nodes that have any
   pb::Heading last_heading_;
+  std::vector<Lingering> lingering_;
   SteadyTime send_by_ = SteadyTime::max();
   std::vector<Revision> revisions_;    // by node: of the last entry that changed one of its timelines
   std::vector<Revision> ran_through_;  // by node: the log's when it was last heard to have routes

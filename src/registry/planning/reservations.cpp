@@ -168,8 +168,8 @@ bool Reservations::recount_some(PlantTime now) {
 void Reservations::recount(DestinationId destination, PlantTime now) {
   const Timeline& timeline = state_.timeline(destination);
   const auto& reported = evidence_.observation(destination)->active;
-  const auto is_reported = [&](FlowId flow) { return std::ranges::count(reported, flow) != 0; };
-  Flows playing = timeline.base;
+  const auto is_reported = [&](FlowId flow) { return uses_flow(reported, flow); };
+  Flows playing = whole_flows(timeline.base);
   PlantTime next_cut = PlantTime::max();
   for (const Take& take : timeline.takes) {
     if (take.yields) continue;
@@ -183,9 +183,9 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
     if (due > now && (!take.immediate || std::ranges::any_of(take.flows, is_reported)))
       next_cut = std::min(next_cut, due);
     for (std::size_t level = 0; level < playing.size(); ++level) {
-      if (take.flows[level] == kKeepFlow || (!take.immediate && take.flows[level] == playing[level]))
-        continue;
-      playing[level] = due > now ? kNoFlow : take.flows[level];
+      const FlowId flow = whole_flow(take.flows[level]);
+      if (flow == kKeepFlow || (!take.immediate && flow == playing[level])) continue;
+      playing[level] = due > now ? kNoFlow : flow;
     }
   }
   for (std::size_t level = 0; level < playing.size(); ++level) {
@@ -201,7 +201,7 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   };
   Claims claims;
   const auto claim = [&](const Flows& flows) {
-    for (FlowId flow : flows) {
+    for (const FlowId flow : whole_flows(flows)) {
       if (is_flow(flow)) claims.push_back({flow, plays(flow)});
     }
   };

@@ -5,13 +5,12 @@
 #include "control/input_stream.h"
 #include "plant/describe.h"
 #include "registry/planning/loans.h"
+#include "registry/planning/timing.h"
 
 namespace fabric::registry {
 namespace {
 
-bool is_spare(const Plant& plant, FlowId flow) {
-  return flow < plant.flows.size() && plant.flows[flow].spare;
-}
+bool is_spare(const Plant& plant, FlowId flow) { return plant.has_flow(flow) && plant.flows[flow].spare; }
 
 StreamTag stream_after(const Context& context, const SalvoRequest& request, FlowId flow) {
   const SettingChange* change = new_input(context.plant, request, flow);
@@ -58,7 +57,7 @@ std::string check_streams_meant(const Context& context, const SalvoRequest& requ
   const Plant& plant = context.plant;
   const auto* fire = std::get_if<ask::Fire>(&request.intent);
   for (std::size_t level = 0; level < route.flows.size(); ++level) {
-    const FlowId flow = route.flows[level];
+    const FlowId flow = whole_flow(route.flows[level]);
     if (!is_spare(plant, flow)) continue;
     const StreamTag carried = stream_after(context, request, flow);
     if (fire != nullptr &&
@@ -120,16 +119,16 @@ std::string check_new_streams(const Context& context, const UnderWay& under_way,
 // A node allows for all this when it names a frame for a new stream, but its request may since have waited.
 PlantTime rid_of_last_stream(const Context& context, const SalvoRequest& request, FlowId flow,
                              const Destination& destination) {
-  constexpr Nanos kToBind = 60ms;  // for the entry to reach the spare's node
   const StreamTag had = stream_of(context, flow);
   if (had == kUntagged) return {};
-  const Nanos to_pass = 2 * frame_period(destination.rate) + destination.link_offset;
+  const Nanos to_pass = 2 * frame_period(destination.rate) + destination.times().longest_from(context.time());
   if (is_other_stream(had, stream_after(context, request, flow)))
-    return context.time() + (request.frame ? 0ns : kToBind) + time_to_fill(context, flow) + to_pass;
+    return context.time() + (request.frame ? 0ns : timing::kTimeToBindSpare) + time_to_fill(context, flow) +
+           to_pass;
   const PlantTime given{Nanos{input_setting(context, flow)->values(0).asked()}};
   return given > context.time() + timing::kFarAhead
              ? PlantTime{}
-             : given + kToBind + to_pass;  // unless the time has gone back
+             : given + timing::kTimeToBindSpare + to_pass;  // unless the time has gone back
 }
 
 }  // namespace fabric::registry

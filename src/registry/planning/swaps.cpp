@@ -8,8 +8,8 @@ namespace {
 // The flows of a timeline's base that it has no use for once it plays `after`.
 Route replaced_in(const Timeline& timeline, const Flows& after) {
   Route replaced;
-  for (const FlowId flow : timeline.base) {
-    const auto has_it = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
+  for (const FlowId flow : whole_flows(timeline.base)) {
+    const auto has_it = [flow](const auto& flows) { return uses_flow(flows, flow); };
     if (is_flow(flow) && !has_it(after) && !has_it(replaced) &&
         std::ranges::none_of(timeline.takes, has_it, &Take::flows) &&
         std::ranges::none_of(timeline.withdrawn, has_it, &Withdrawal::flows))
@@ -57,7 +57,9 @@ std::string Swaps::check_prospects(std::size_t place, Route whole) {
   // What the destination is about to play anyway has its room.
   const Flows wanted = wanted_at(context_.state.timeline(destination), {});
   for (std::size_t level = 0; level < whole.size() && !request_.frame; ++level) {
-    if (whole[level] != wanted[level] || whole[level] == context_.state.timeline(destination).base[level])
+    const FlowId flow = whole_flow(whole[level]);
+    if (flow != whole_flow(wanted[level]) ||
+        flow == whole_flow(context_.state.timeline(destination).base[level]))
       continue;
     whole[level] = kNoFlow;
     swaps_.push_back(place);

@@ -26,7 +26,7 @@ void UnderWay::hold(const RouteRequest& route, FrameNumber place, bool immediate
   Admission& admission = reservations_.admission();
   for (const FlowId flow : route.flows) {
     if (is_flow(flow)) admission.reserve(route.destination, flow, Use::planned);
-    if (is_flow(flow) && plant_.flows[flow].spare) spares_.insert(flow);
+    if (is_flow(flow) && plant_.flows[flow].spare) spares_.insert(whole_flow(flow));
   }
 }
 
@@ -63,8 +63,8 @@ void UnderWay::release(const SalvoRequest& request, const Plan& plan) {
       swapping_.erase(request.routes[i].destination);
     }
     for (FlowId flow : request.routes[i].flows) {
-      if (is_flow(flow)) reservations_.adopt(request.routes[i].destination, flow);
-      if (is_flow(flow) && plant_.flows[flow].spare) spares_.erase(spares_.find(flow));
+      if (is_flow(flow)) reservations_.adopt(request.routes[i].destination, whole_flow(flow));
+      if (is_flow(flow) && plant_.flows[flow].spare) spares_.erase(spares_.find(whole_flow(flow)));
     }
   }
 }

@@ -16,29 +16,30 @@ std::set<DestinationId> unsettled_destinations(const Context& context) {
 
 std::vector<Unsettled> unsettled_flows(const Context& context, DestinationId destination) {
   const Timeline& timeline = context.state.timeline(destination);
+  const Flows base = whole_flows(timeline.base);
   std::optional<SalvoKey> salvo;
   std::vector<Flows> outcomes;
   const auto add_outcome = [&](std::optional<SalvoKey> key, const auto& change) {
-    if (change.size() != timeline.base.size()) return;
-    overlay(outcomes.emplace_back(timeline.base), change);
+    if (change.size() != base.size()) return;
+    overlay(outcomes.emplace_back(base), whole_flows(change));
     salvo = key;
   };
   std::set<FlowId> scheduled;
   for (const Take& take : timeline.takes) {
-    take.immediate ? add_outcome(take.key, take.flows)
-                   : scheduled.insert(take.flows.begin(), take.flows.end());
+    const Flows taken = whole_flows(take.flows);
+    take.immediate ? add_outcome(take.key, taken) : scheduled.insert(taken.begin(), taken.end());
   }
   for (const Withdrawal& each : timeline.withdrawn) add_outcome(each.key, each.flows);
   if (context.possible_routes(destination).is_astray())
     add_outcome(std::nullopt, context.evidence.observation(destination)->active);
 
-  std::set<FlowId> all(timeline.base.begin(), timeline.base.end());
+  std::set<FlowId> all(base.begin(), base.end());
   for (const Flows& outcome : outcomes) all.insert(outcome.begin(), outcome.end());
   const Destination& spec = context.plant.destinations[destination];
   std::vector<Unsettled> flows;
   for (const FlowId flow : all) {
     const auto has_it = [flow](const Flows& route) { return std::ranges::count(route, flow) != 0; };
-    const bool is_old = has_it(timeline.base);
+    const bool is_old = has_it(base);
     const std::uint32_t held = context.reservations.held(destination, flow);
     if (held == 0 || scheduled.contains(flow) || (is_old && std::ranges::all_of(outcomes, has_it))) continue;
     // One that may play beside either the old flows or the new needs room of its own.

@@ -61,6 +61,10 @@ void warn_of_yielding(const Context& context, const RouteRequest& route, FrameNu
                               : named + " will go ahead without it, unless it is unlocked first");
 }
 
+std::string describe_unready(const Plant& plant, ProcessId node) {
+  return fmt::format("its node, \"{}\", was not ready in time", plant.processes[node].name);
+}
+
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning) {
   for (std::size_t level = 0; level < route.flows.size(); ++level) {
     if (route.flows[level] != kNoFlow) continue;

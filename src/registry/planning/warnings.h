@@ -22,6 +22,9 @@ std::string warn_of_cancel(const Context& context, const RouteResult& route);
 void warn_of_yielding(const Context& context, const RouteRequest& route, FrameNumber frame, bool yields,
                       std::string& warning);
 
+// Of a node that was asked to hold a salvo's media, and has not said that it does.
+std::string describe_unready(const Plant& plant, ProcessId node);
+
 // Adds to `warning` if the route takes a picture away.
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning);
 

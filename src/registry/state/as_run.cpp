@@ -7,6 +7,7 @@ namespace {
 
 void note_airing(RouteResult& route, const pb::TakeReport& report) {
   route.aired_from = decode_frame(report.frame());
+  if (report.due() != 0) route.aired_at = decode_time(report.due());
   for (int level = 0; level < report.to_size(); ++level) {
     const FlowId to = decode_flow(report.to(level));
     if (to == kKeepFlow) continue;

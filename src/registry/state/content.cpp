@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/digest.h"
+#include "plant/channel_map.h"
 #include "registry/admission/prefetch.h"
 
 namespace fabric::registry {
@@ -13,7 +14,7 @@ std::uint64_t digest_by_names(const Plant& plant, const SalvoRequest& request) {
   for (const RouteRequest& route : request.routes) {
     if (route.destination < plant.destinations.size()) prefetch(plant.destinations[route.destination].name);
     for (const FlowId flow : route.flows) {
-      if (flow >= plant.flows.size()) continue;
+      if (!plant.has_flow(flow)) continue;
       prefetch(plant.flows[flow].level);
       prefetch(plant.source_of(flow).name);
     }
@@ -26,7 +27,8 @@ std::uint64_t digest_by_names(const Plant& plant, const SalvoRequest& request) {
                                       : route.name + route.asked);
     for (FlowId flow : route.flows) {
       text += flow == kKeepFlow ? '\0' : '\t';
-      if (flow < plant.flows.size()) text.append(plant.source_of(flow).name).append(plant.flows[flow].level);
+      if (plant.has_flow(flow))
+        text.append(plant.source_of(flow).name).append(plant.flows[flow].level).append(channels_suffix(flow));
     }
   }
   for (const SettingChange& change : request.settings) text.append(change.key).append(change.value);

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "control/catalog.pb.h"
 #include "control/timeline.h"
+#include "registry/state/catalog.h"
 
 namespace fabric::registry {
 
@@ -12,7 +12,7 @@ using TagsByKey = std::map<std::string, StreamTag, std::less<>>;  // by the key 
 using TagsByFlow = std::map<FlowId, StreamTag>;
 
 // It leaves out those that are kUntagged.
-TagsByFlow by_flow(const TagsByKey& inputs, const pb::Catalog& catalog);
+TagsByFlow by_flow(const TagsByKey& inputs, const Catalog& catalog);
 
 // Gives each level that has one of those flows, and no tag yet, that flow's. Returns whether there was one.
 bool fill_in(StreamTags& tags, const Flows& flows, const TagsByFlow& streams);

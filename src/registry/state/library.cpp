@@ -9,15 +9,15 @@ const pb::Saved* Library::find(std::string_view name) const {
   return found == salvos_.end() ? nullptr : found->second.get();
 }
 
-std::string Library::put(pb::Saved saved) {
+std::string Library::put(pb::Saved saved, LibraryRoom room) {
   const pb::Saved* old = find(saved.name());
   const std::size_t bytes = bytes_ + saved.routes().size() - (old != nullptr ? old->routes().size() : 0);
-  if (saved.routes().size() > kMaxSavedBytes) {
-    return fmt::format("a saved salvo's routes must fit in {} bytes of JSON", kMaxSavedBytes);
+  if (saved.routes().size() > room.each) {
+    return fmt::format("a saved salvo's routes must fit in {} bytes of JSON", room.each);
   }
-  if (bytes > kMaxLibraryBytes || (old == nullptr && salvos_.size() == kMaxSavedSalvos)) {
+  if (bytes > room.all || (old == nullptr && salvos_.size() == kMaxSavedSalvos)) {
     return fmt::format("there is room for {} saved salvos and {} bytes of routes; delete some",
-                       kMaxSavedSalvos, kMaxLibraryBytes);
+                       kMaxSavedSalvos, room.all);
   }
   bytes_ = bytes;
   auto& place = salvos_[saved.name()];

@@ -10,8 +10,16 @@
 namespace fabric::registry {
 
 inline constexpr std::size_t kMaxSavedSalvos = 1'000;
-inline constexpr std::size_t kMaxSavedBytes = 1U << 20U;
-inline constexpr std::size_t kMaxLibraryBytes = 8U << 20U;
+inline constexpr std::size_t kMaxSavedBytes = 7U << 20U;     // so that it fits in one entry of the log
+inline constexpr std::size_t kMaxLibraryBytes = 28U << 20U;  // so that a backup can still be restored
+
+struct LibraryRoom {
+  std::size_t each = kMaxSavedBytes;
+  std::size_t all = kMaxLibraryBytes;
+};
+
+// A stored save that these refused must stay refused when the log is read again.
+inline constexpr LibraryRoom kFormerLibraryRoom{1U << 20U, 8U << 20U};
 
 class Library {
  public:
@@ -21,7 +29,7 @@ class Library {
   const pb::Saved* find(std::string_view name) const;
 
   // Adds or replaces it. Returns the limit that this would pass, and then changes nothing.
-  std::string put(pb::Saved saved);
+  std::string put(pb::Saved saved, LibraryRoom room = {});
   void erase(const std::string& name);
 
   // Why the salvo of that name is not at `revision`, or nothing. With no revision, any will do.

@@ -7,19 +7,17 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "registry/state/heading.h"
-#include "registry/state/translation.h"
 
 namespace fabric::registry {
 namespace {
 
 using SourceNames = std::map<FlowId, std::string_view>;
 
-SourceNames removed_flows(const pb::Catalog& before, const pb::Catalog& after) {
+SourceNames removed_flows(const Catalog& before, std::span<const SourceId> removed) {
   SourceNames flows;
-  for (int id = 0; id < before.sources_size(); ++id) {
-    if (before.sources(id).name().empty() || !after.sources(id).name().empty()) continue;
-    for (const std::uint32_t flow : before.sources(id).flows())
-      flows[decode_flow(flow)] = before.sources(id).name();
+  for (const SourceId id : removed) {
+    const Catalog::Item& source = before.sources()[id];
+    for (const std::uint32_t flow : source.flows()) flows[decode_flow(flow)] = source.name();
   }
   return flows;
 }
@@ -36,51 +34,60 @@ InUse use_of_destination(const std::string& name, const Timeline& timeline, bool
   return {};
 }
 
-InUse use_of_sources(const std::string& name, const Timeline& timeline, const SourceNames& removed) {
+InUse use_of_sources(const Catalog::Item& destination, const Timeline& timeline, const SourceNames& removed) {
   const auto source_in = [&](const Flows& flows) {
-    const auto flow = std::ranges::find_if(flows, [&](FlowId each) { return removed.contains(each); });
-    return flow == flows.end() ? std::string_view{} : removed.at(*flow);
+    const auto flow =
+        std::ranges::find_if(flows, [&](FlowId each) { return removed.contains(whole_flow(each)); });
+    return flow == flows.end() ? std::string_view{} : removed.at(whole_flow(*flow));
   };
+  if (timeline.takes.empty() && source_in(timeline.base).empty()) return {};
   if (const auto source = source_in(wanted_at(timeline, {})); !source.empty())
-    return {fmt::format(R"("{}" is in use: "{}" is routed to it)", source, name)};
+    return {fmt::format(R"("{}" is in use: "{}" is routed to it)", source, destination.name())};
   std::string_view leaving = source_in(timeline.base);
   for (const Take& take : timeline.takes) {
     const std::string_view source = source_in(take.flows);
     if (source.empty()) continue;
-    if (!take.immediate) return {fmt::format(R"("{}" is in a scheduled take for "{}")", source, name)};
+    if (!take.immediate)
+      return {fmt::format(R"("{}" is in a scheduled take for "{}")", source, destination.name())};
     leaving = source;
   }
   if (leaving.empty()) return {};
-  return {fmt::format(R"("{}" has not yet been seen to leave "{}")", name, leaving), true};
+  return {fmt::format(R"("{}" has not yet been seen to leave "{}")", destination.name(), leaving), true};
 }
 
 }  // namespace
 
-InUse removals_in_use(const pb::Catalog& before, const pb::Catalog& after, const Timelines& timelines,
+InUse removals_in_use(const Catalog& before, const Catalog::Next& next, const Timelines& timelines,
                       bool force) {
-  const SourceNames removed = removed_flows(before, after);
+  const SourceNames removed = removed_flows(before, next.sources.removed);
   InUse first;
   std::size_t count = 0;
-  for (int id = 0; id < before.destinations_size(); ++id) {
-    const std::string& name = before.destinations(id).name();
-    const InUse use = after.destinations(id).name().empty() ? use_of_destination(name, *timelines[id], force)
-                                                            : use_of_sources(name, *timelines[id], removed);
-    if (use.cause.empty()) continue;
-    if (count++ == 0 || (first.settling && !use.settling)) first = use;
+  const auto note = [&](DestinationId id) {
+    const Catalog::Item& destination = before.destinations()[id];
+    InUse use = std::ranges::binary_search(next.destinations.removed, id)
+                    ? use_of_destination(destination.name(), *timelines[id], force)
+                    : use_of_sources(destination, *timelines[id], removed);
+    if (!use.cause.empty() && (count++ == 0 || (first.settling && !use.settling))) first = std::move(use);
+  };
+  if (removed.empty()) std::ranges::for_each(next.destinations.removed, note);
+  constexpr std::size_t kFetchedAhead = 16;
+  for (DestinationId id = 0; !removed.empty() && id < timelines.size(); ++id) {
+    if (id + kFetchedAhead < timelines.size()) prefetch(*timelines[id + kFetchedAhead]);
+    note(id);
   }
   if (count > 1) first.cause += fmt::format("; and {} more like that", count - 1);
   return first;
 }
 
-InUse replaced_in_doubt(const pb::Catalog& before, const pb::Catalog& after, const Timelines& timelines,
+InUse replaced_in_doubt(const Catalog& before, const Catalog& after, const Timelines& timelines,
                         PlantTime now, PlantTime gone_by) {
   std::set<std::string_view> added;
   for (int id = before.destinations_size(); id < after.destinations_size(); ++id)
     added.insert(after.destinations(id).name());
-  for (int id = 0; id < before.destinations_size(); ++id) {
-    const pb::Catalog::Item& destination = before.destinations(id);
+  for (int id = 0; !added.empty() && id < before.destinations_size(); ++id) {
+    const Catalog::Item& destination = before.destinations(id);
     const auto is_undecided = [&](const Take& take) {
-      const PlantTime due = due_in(before.shapes(static_cast<int>(destination.shape())), take.place);
+      const PlantTime due = before.times_of(id).due(take.place);
       return !take.yields && (take.closing ? !take.aired : !take.immediate && due >= now && due <= gone_by);
     };
     if (added.contains(destination.name()) && std::ranges::any_of(timelines[id]->takes, is_undecided))
@@ -89,7 +96,7 @@ InUse replaced_in_doubt(const pb::Catalog& before, const pb::Catalog& after, con
   return {};
 }
 
-InUse cue_would_split(const pb::Catalog& before, const pb::Catalog& after, const History::Records& records,
+InUse cue_would_split(const Catalog& before, const Catalog& after, const History::Records& records,
                       PlantTime now) {
   const auto goes = [&](const RouteResult& route) {
     return is_pending(route.state) && std::cmp_less(route.destination, before.destinations_size()) &&

@@ -7,6 +7,7 @@
 #include "control/setting.h"
 #include "registry/state/library.h"
 #include "registry/state/locks.h"
+#include "registry/state/panel_numbers.h"
 
 namespace fabric::registry {
 
@@ -40,6 +41,7 @@ struct Restored {
   std::optional<Locks> locks;
   ThirdPartyLocks third_party_locks;  // go with `locks`
   std::optional<Library> library;
+  NumberedNames numbered;
   std::optional<std::vector<pb::Setting>> settings;
 
   std::string who;

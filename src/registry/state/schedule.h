@@ -3,9 +3,9 @@
 
 #include <set>
 
-#include "control/catalog.pb.h"
 #include "control/timeline.h"
 #include "registry/admission/prefetch.h"
+#include "registry/state/catalog.h"
 #include "registry/state/destination_set.h"
 #include "registry/state/format_error.h"
 #include "registry/state/paged.h"
@@ -17,9 +17,10 @@ using Timelines = Paged<std::shared_ptr<const Timeline>>;
 class Schedule {
  public:
   void set_catalog(const std::string& bytes);  // throws FormatError
-  const std::shared_ptr<const pb::Catalog>& catalog() const { return catalog_; }
-  std::uint64_t catalog_digest() const { return catalog_digest_; }  // 0 while nothing is stored
-  std::size_t flows() const { return flows_; }
+  void set_catalog(Catalog catalog) { catalog_ = std::make_shared<const Catalog>(std::move(catalog)); }
+  const std::shared_ptr<const Catalog>& catalog() const { return catalog_; }
+  std::uint64_t catalog_digest() const { return catalog_->digest(); }  // 0 while nothing is stored
+  std::size_t flows() const { return catalog_->flows(); }
   const std::string& name_of(const RouteResult& route) const;
 
   // As the free functions of timeline.h, by the catalog's rates.
@@ -65,14 +66,7 @@ class Schedule {
   }
 
  private:
-  const pb::Catalog::Shape& shape_of(DestinationId destination) const {
-    return catalog_->shapes(static_cast<int>(shapes_[destination]));
-  }
-
-  std::shared_ptr<const pb::Catalog> catalog_ = std::make_shared<pb::Catalog>();
-  std::uint64_t catalog_digest_ = 0;
-  std::size_t flows_ = 0;
-  std::vector<std::uint32_t> shapes_;  // by destination
+  std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
   Timelines timelines_;
   DestinationSet busy_;
   std::set<DestinationId> in_doubt_;

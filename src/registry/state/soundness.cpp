@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "control/codec.h"
-#include "registry/state/translation.h"
 
 namespace fabric::registry {
 namespace {
@@ -14,7 +13,7 @@ constexpr std::string_view kBadCatalog = "the entry's description of the plant i
 
 bool all_exist(const WireFlows& flows, const State& state) {
   return std::ranges::all_of(
-      flows, [&](FlowId flow) { return !is_flow(flow) || flow < state.flows(); }, decode_flow);
+      flows, [&](FlowId flow) { return !is_flow(flow) || whole_flow(flow) < state.flows(); }, decode_flow);
 }
 
 std::string_view flaw_in_takes(const pb::SalvoEntry& entry, const SalvoResult& result, const State& state) {
@@ -37,11 +36,7 @@ std::string_view flaw_in_edit(const pb::SalvoEntry& entry, const SalvoResult& re
   if (edition == nullptr || edition->catalog.empty() || !edition->judged.objection.empty() ||
       edition->running != state.catalog_digest())
     return {};
-  pb::Catalog next;
-  const bool grows = next.ParseFromString(edition->catalog) && is_consistent(next) &&
-                     next.sources_size() >= state.catalog().sources_size() &&
-                     next.destinations_size() >= state.catalog().destinations_size();
-  return grows ? "" : kBadCatalog;
+  return state.catalog().next(edition->catalog) ? "" : kBadCatalog;
 }
 
 // Nearly all entries are of this kind, which is checked without being decoded.
@@ -88,8 +83,9 @@ std::string_view flaw_in_adoption(const pb::AdoptEntry& entry, const State& stat
 
 bool fits(const Timeline& timeline, std::size_t levels, std::size_t flow_count) {
   const auto sound = [&](const Flows& flows) {
-    return flows.size() == levels &&
-           std::ranges::all_of(flows, [&](FlowId flow) { return !is_flow(flow) || flow < flow_count; });
+    return flows.size() == levels && std::ranges::all_of(flows, [&](FlowId flow) {
+             return !is_flow(flow) || whole_flow(flow) < flow_count;
+           });
   };
   return sound(timeline.base) && (timeline.last_salvo == 0 || sound(timeline.before_last)) &&
          std::ranges::all_of(timeline.takes, sound, &Take::flows) &&
@@ -101,10 +97,7 @@ std::string_view flaw_in(const pb::Entry& entry, const State& state) {
   if (entry.format() > kStoredFormat) return {};
   if (entry.has_salvo()) return flaw_in_salvo(entry.salvo(), state);
   if (entry.has_adopt()) return flaw_in_adoption(entry.adopt(), state);
-  if (entry.has_catalog()) {
-    pb::Catalog catalog;
-    return catalog.ParseFromString(entry.catalog().catalog()) && is_consistent(catalog) ? "" : kBadCatalog;
-  }
+  if (entry.has_catalog()) return Catalog::read(entry.catalog().catalog()) ? "" : kBadCatalog;
   const pb::AmendEntry& amend = entry.amend();
   for (const pb::TakeReport& report : entry.has_amend() ? amend.confirmed() : entry.settle().reports()) {
     if (!all_exist(report.from(), state) || !all_exist(report.to(), state)) return kNotInPlant;

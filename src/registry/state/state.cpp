@@ -8,11 +8,30 @@
 #include "registry/state/translation.h"
 
 namespace fabric::registry {
+namespace {
+
+// The frame from which cues are moved by a change of link offset that the log has lost. Translation goes by
+// when their old frames were due, which is up to a frame after their instants, and so can be one frame late.
+// No log of a format before 5 has such a change.
+std::optional<FrameNumber> first_retimed(const Timeline& timeline, const OutputTimes& was,
+                                         const OutputTimes& is) {
+  const auto lost = std::ranges::find_if(
+      is.changes, [&](const OffsetChange& change) { return std::ranges::count(was.changes, change) == 0; });
+  if (lost == is.changes.end()) return std::nullopt;
+  FrameNumber first = lost->frame;
+  for (const Take& take : timeline.takes) {
+    const bool waits = !take.immediate && !take.repair && !take.aired && take.reschedules == 0;
+    if (!waits) first = std::max(first, take.place + 1);
+  }
+  return first;
+}
+
+}  // namespace
 
 std::vector<DestinationId> State::apply(const pb::Entry& entry) {
   if (!is_live_format(entry.format())) throw FormatError();
   history_.forget_touched();
-  if (entry.has_annex()) return {};
+  if (entry.has_annex() || entry.has_lamps()) return {};
   ++revision_;
   if (entry.has_naming()) naming_ = entry.naming();
   switch (entry.kind_case()) {
@@ -29,7 +48,11 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
       return takes().settle(entry.settle());
     case pb::Entry::kAdopt:
       return apply_adoption(entry.adopt(), decode_time(entry.made()));
+    case pb::Entry::kNumberNames:
+      set_numbered(with_new_names(*numbered_, catalog()));
+      return {};
     case pb::Entry::kAnnex:
+    case pb::Entry::kLamps:
     case pb::Entry::KIND_NOT_SET:
       break;
   }
@@ -49,15 +72,20 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
 
   const Schedule old = std::exchange(schedule_, std::move(next));
   if (entry.thorough()) {
-    clear_settings(*before, false, made == PlantTime{} ? PlantTime::max() : made);
+    clear_settings(*before, nullptr, made == PlantTime{} ? PlantTime::max() : made);
     forget_drains();
   }
   Changed changed;
+  Retimed retimed;
   for (int id = 0; id < catalog().destinations_size(); ++id) {
     const DestinationId was = translation.old_destination(id);
     Timeline timeline = was == kNoDestination
                             ? Timeline{.base = decode_flows(catalog().destinations(id).flows())}
                             : translation.translate(old[was], id);
+    if (was != kNoDestination) {
+      if (const auto frame = first_retimed(timeline, before->times_of(was), catalog().times_of(id)))
+        retimed.emplace_back(id, *frame);
+    }
     timeline.revision = revision_;
     schedule_.append(std::move(timeline));
     changed.push_back(id);
@@ -67,6 +95,8 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
     translation.translate(record);
     history_.put(std::move(record));
   }
+  Changed listed_already;
+  keep_instants(retimed, listed_already);
   for (auto& [name, node] : unadopted_) translation.translate(node);
   tag_routes(input_tags(), changed);
   return changed;

@@ -7,6 +7,7 @@
 #include "registry/state/input_flows.h"
 #include "registry/state/library.h"
 #include "registry/state/locks.h"
+#include "registry/state/panel_numbers.h"
 #include "registry/state/take_changes.h"
 
 namespace fabric::registry {
@@ -14,7 +15,7 @@ namespace fabric::registry {
 // Every entry and snapshot states this. It names both their layout and the rules by which an entry applies,
 // so raise it in any release that changes either. A replica stops at a later one, since it would otherwise
 // come to differ from the others unseen.
-inline constexpr std::uint32_t kStoredFormat = 4;
+inline constexpr std::uint32_t kStoredFormat = 5;
 
 // Formats since this one have only added fields, and an entry without them applies as it always did. So a new
 // rule must hang on a new field. Earlier formats are for registry/migration.
@@ -57,6 +58,9 @@ class State {
   }
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
   void restore_library(Library library);  // from a backup, which may be of another log
+  void set_numbered(NumberedNames names) {
+    numbered_ = std::make_shared<const NumberedNames>(std::move(names));
+  }
   void set_settings(Settings settings, PlantTime now);
   void skip_revision() { ++revision_; }  // so that what is edited next is newer than the last entry
 
@@ -67,8 +71,8 @@ class State {
   std::uint64_t lineage() const { return lineage_; }
   const pb::Naming& naming() const { return naming_; }
   std::uint64_t catalog_digest() const { return schedule_.catalog_digest(); }  // 0 while nothing is stored
-  const pb::Catalog& catalog() const { return *schedule_.catalog(); }
-  const std::shared_ptr<const pb::Catalog>& shared_catalog() const { return schedule_.catalog(); }
+  const Catalog& catalog() const { return *schedule_.catalog(); }
+  const std::shared_ptr<const Catalog>& shared_catalog() const { return schedule_.catalog(); }
 
   std::size_t destinations() const { return schedule_.size(); }
   std::size_t flows() const { return schedule_.flows(); }
@@ -88,6 +92,7 @@ class State {
   const std::shared_ptr<const Library>& library() const { return library_; }
   const std::shared_ptr<const Drains>& drains() const { return drains_; }
   const std::shared_ptr<const ThirdPartyLocks>& third_party_locks() const { return third_party_locks_; }
+  const std::shared_ptr<const NumberedNames>& numbered() const { return numbered_; }
   History::Records freeze_records() { return history_.freeze_records(); }
   Overrides freeze_overrides() { return overrides_.freeze(); }
 
@@ -105,9 +110,10 @@ class State {
   pb::Unadopted* unadopted_of(DestinationId destination);
   void note_relock(DestinationId destination, const pb::Lock& by, const pb::SalvoEntry& entry);
   void judge_relocks(pb::Unadopted& node, const pb::Timeline& held);
-  void note_lost_takes(const pb::Record& heading);
+  void note_lost_takes(const pb::Record& heading, bool notes_copied);
   LostTakes locked_out() const;
   Record& put_heading(const pb::Record& heading);
+  void redate(Record& record, const pb::Result& held) const;
   void note_unseen_overrides(const pb::Unadopted& node, std::span<const DestinationId> adopted);
 
   bool waits(const Record& record, PlantTime now) const;
@@ -122,17 +128,22 @@ class State {
   void tag_routes(const TagsByKey& inputs, Changed& changed);
 
   // Each returns any refusal.
-  std::string apply_save(const ask::Save& save, const SalvoResult& result);
+  std::string apply_save(const ask::Save& save, const SalvoResult& result, bool large_library);
   std::string apply_acknowledge(const SalvoResult& result);
   std::string apply_erase(const ask::Erase& erase);
   std::string apply_drain(const ask::Drain& drain);
   std::string apply_undrain(const ask::Undrain& undrain);
   std::string apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry, Changed& changed);
 
-  void clear_settings(const pb::Catalog& before, bool ids_stay, PlantTime now);
+  void clear_settings(const Catalog& before, const Catalog::Next* edition,
+                      PlantTime now);  // null: ids do not stay
   void note_called_off(const std::vector<SettingPtr>& before, PlantTime now, const std::string& cause);
+  using Retimed = std::vector<std::pair<DestinationId, FrameNumber>>;  // and the frame that each moves from
+  std::optional<Retimed> find_retimed(const Catalog::Next& next,
+                                      PlantTime now) const;  // nothing if it is too late
+  void keep_instants(const Retimed& retimed, Changed& changed);
   void forget_drains();  // of processes that are gone
-  void forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations);
+  void forget_removed(const Catalog& before, const Catalog::Next& edition);
   bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,
                  RouteResult& route);
 
@@ -148,6 +159,7 @@ class State {
   Overrides overrides_;
   UnadoptedNodes unadopted_;
   std::shared_ptr<const ThirdPartyLocks> third_party_locks_ = std::make_shared<ThirdPartyLocks>();
+  std::shared_ptr<const NumberedNames> numbered_ = std::make_shared<NumberedNames>();
   std::shared_ptr<const Drains> drains_ = std::make_shared<Drains>();
 };
 

@@ -1,5 +1,7 @@
 // The entry that changes a running plant. Ids stay, so it touches no timeline that survives, and no node need
 // be told again what it plays.
+#include <numeric>
+
 #include "control/codec.h"
 #include "control/timing.h"
 #include "registry/state/removals.h"
@@ -8,26 +10,17 @@
 namespace fabric::registry {
 namespace {
 
-using CatalogItems = google::protobuf::RepeatedPtrField<pb::Catalog::Item>;
-
-std::vector<std::uint32_t> newly_removed(const CatalogItems& before, const CatalogItems& after) {
-  std::vector<std::uint32_t> ids;
-  for (int id = 0; id < before.size(); ++id) {
-    if (!before[id].name().empty() && after[id].name().empty()) ids.push_back(id);
-  }
-  return ids;
-}
-
 // A destination that replaces another of its name keeps that one's route, on each level that is as it was and
 // whose source stays. The file's `route` is only for one that is new.
-std::vector<Timeline> first_timelines(const pb::Catalog& before, const pb::Catalog& after,
-                                      std::span<const DestinationId> removed, const Schedule& schedule,
-                                      std::optional<PlantTime> now) {
+std::vector<Timeline> first_timelines(const Catalog& before, const Catalog::Next& next,
+                                      const Schedule& schedule, std::optional<PlantTime> now) {
+  const Catalog& after = next.catalog;
   std::map<std::string_view, DestinationId> replaced;
-  for (const DestinationId id : removed) replaced[before.destinations(static_cast<int>(id)).name()] = id;
+  for (const DestinationId id : next.destinations.removed)
+    replaced[before.destinations(static_cast<int>(id)).name()] = id;
   std::set<FlowId> gone;
-  for (const int id : newly_removed(before.sources(), after.sources())) {
-    for (const std::uint32_t flow : before.sources(id).flows()) gone.insert(decode_flow(flow));
+  for (const SourceId id : next.sources.removed) {
+    for (const std::uint32_t flow : before.sources()[id].flows()) gone.insert(decode_flow(flow));
   }
   std::vector<Timeline> timelines;
   for (int id = before.destinations_size(); id < after.destinations_size(); ++id) {
@@ -43,35 +36,43 @@ std::vector<Timeline> first_timelines(const pb::Catalog& before, const pb::Catal
       if (is_wanted_at(take, last_due)) overlay(tags, take);
     }
     const auto& had =
-        before.shapes(static_cast<int>(before.destinations(static_cast<int>(old->second)).shape())).levels();
+        before.shapes(static_cast<int>(before.destinations(static_cast<int>(old->second)).shape()));
     const auto& has = after.shapes(static_cast<int>(destination.shape())).levels();
     for (int level = 0; level < has.size(); ++level) {
-      const std::ptrdiff_t same = std::ranges::find_if(had,
-                                                       [&](const pb::Catalog::Level& each) {
-                                                         return each.name() == has[level].name() &&
-                                                                each.format() == has[level].format();
-                                                       }) -
-                                  had.begin();
-      const bool stays = same < had.size() && !gone.contains(flows[same]);
-      timeline.base[level] = stays ? flows[same] : kNoFlow;
-      if (stays) timeline.tags.set(level, tags[same]);
+      const auto same = find_level(had, has[level].name());
+      timeline.base[level] = kNoFlow;
+      if (!same || had.levels(*same).format() != has[level].format() ||
+          gone.contains(whole_flow(flows[*same])))
+        continue;
+      timeline.base[level] = flows[*same];
+      timeline.tags.set(level, tags[*same]);
     }
   }
   return timelines;
 }
 
-using SettingOwners = std::set<std::tuple<std::string, std::string, int>>;  // node, key and, if it counts, id
+using SettingOwners =
+    std::set<std::tuple<std::string, std::string, std::uint32_t>>;  // node, key and, if it counts, id
+
+// Those that an edition lists, or with none, all.
+std::vector<std::uint32_t> ids_concerned(const Catalog::Items& items, const Catalog::Listed* listed) {
+  std::vector<std::uint32_t> ids = listed != nullptr ? listed->all : std::vector<std::uint32_t>(items.size());
+  if (listed == nullptr) std::iota(ids.begin(), ids.end(), 0);
+  std::erase_if(ids, [&](std::uint32_t id) { return std::cmp_greater_equal(id, items.size()); });
+  return ids;
+}
 
 // A source that is replaced keeps its audio delay, but none of its streams.
-SettingOwners owners_of(const Settings& settings, const pb::Catalog& catalog, bool by_id) {
+SettingOwners owners_of(const Settings& settings, const Catalog& catalog, const Catalog::Next* edition) {
   SettingOwners owners;
-  const auto visit = [&](const CatalogItems& items, bool are_sources) {
-    for (int id = 0; id < items.size(); ++id) {
+  const bool by_id = edition != nullptr;
+  const auto visit = [&](const Catalog::Items& items, const Catalog::Listed* listed, bool are_sources) {
+    for (const std::uint32_t id : ids_concerned(items, listed)) {
       const std::string& name = items[id].name();
       if (name.empty() || std::cmp_greater_equal(items[id].node(), catalog.processes_size())) continue;
       const std::string& node = catalog.processes(static_cast<int>(items[id].node()));
       const SettingsByKey& held = settings.of(node).by_key;
-      const auto note = [&](const std::string& key, int owner) {
+      const auto note = [&](const std::string& key, std::uint32_t owner) {
         if (held.contains(key)) owners.emplace(node, key, by_id ? owner : 0);
       };
       if (held.empty()) continue;
@@ -84,18 +85,20 @@ SettingOwners owners_of(const Settings& settings, const pb::Catalog& catalog, bo
       }
     }
   };
-  visit(catalog.sources(), true);
-  visit(catalog.destinations(), false);
+  visit(catalog.sources(), by_id ? &edition->sources : nullptr, true);
+  visit(catalog.destinations(), by_id ? &edition->destinations : nullptr, false);
   return owners;
 }
 
 // The audio delays of sources that are now on another node, for that node.
 std::vector<pb::Setting> moved_delays(const Settings& settings, const SettingOwners& were,
-                                      const pb::Catalog& catalog) {
+                                      const Catalog& catalog, const Catalog::Next* edition) {
   std::map<std::string_view, std::string_view> nodes;  // by key
   for (const auto& [node, key, id] : were) nodes[key] = node;
   std::vector<pb::Setting> moved;
-  for (const auto& source : catalog.sources()) {
+  for (const SourceId id :
+       ids_concerned(catalog.sources(), edition != nullptr ? &edition->sources : nullptr)) {
+    const Catalog::Item& source = catalog.sources()[id];
     const std::string key = setting_key::delay(source.name());
     const auto was = nodes.find(key);
     if (was == nodes.end() || std::cmp_greater_equal(source.node(), catalog.processes_size())) continue;
@@ -118,41 +121,42 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
     return "a process was drained or undrained at the same moment; ask again";
 
   const auto before = schedule_.catalog();
-  pb::Catalog after;
-  if (!after.ParseFromString(edition.catalog) || after.sources_size() < before->sources_size() ||
-      after.destinations_size() < before->destinations_size())
-    throw FormatError();
-  if (InUse use = removals_in_use(*before, after, schedule_.timelines(), entry.force()); !use.cause.empty())
+  const std::optional<Catalog::Next> next = before->next(edition.catalog);
+  if (!next) throw FormatError();
+  if (InUse use = removals_in_use(*before, *next, schedule_.timelines(), entry.force()); !use.cause.empty())
     return use.cause;
+  const std::optional<Retimed> retimed = find_retimed(*next, decode_time(entry.binds_from()));
+  if (!retimed) return "the change was held up past the frame that it named for a link offset; ask again";
 
   const PlantTime gone_by = decode_time(entry.binds_from()) + timing::kContact;
   std::optional<PlantTime> now;
   if (entry.keeps_cues()) {
     now = decode_time(entry.result().asked());
-    if (InUse use = replaced_in_doubt(*before, after, schedule_.timelines(), *now, gone_by);
+    if (InUse use = replaced_in_doubt(*before, next->catalog, schedule_.timelines(), *now, gone_by);
         !use.cause.empty())
       return use.cause;
   }
   if (entry.splits_no_cue() && now) {
-    if (InUse use = cue_would_split(*before, after, history_.records(), *now); !use.cause.empty())
+    if (InUse use = cue_would_split(*before, next->catalog, history_.records(), *now); !use.cause.empty())
       return use.cause;
   }
 
-  const auto removed = newly_removed(before->destinations(), after.destinations());
+  const std::vector<DestinationId>& removed = next->destinations.removed;
   for (const pb::TakeReport& each : entry.heard()) {
     if (std::ranges::binary_search(removed, each.destination()))
       takes().withdraw_unheard(each.destination(), gone_by);
   }
   takes().abandon_removed(removed, gone_by);
-  std::vector<Timeline> added = first_timelines(*before, after, removed, schedule_, now);
-  schedule_.set_catalog(edition.catalog);
-  forget_removed(*before, removed);
+  std::vector<Timeline> added = first_timelines(*before, *next, schedule_, now);
+  schedule_.set_catalog(next->catalog);
+  forget_removed(*before, *next);
+  keep_instants(*retimed, changed);
   for (Timeline& timeline : added) {
     timeline.revision = revision_;
     changed.push_back(schedule_.size());
     schedule_.append(std::move(timeline));
   }
-  if (entry.clears_settings()) clear_settings(*before, true, decode_time(entry.result().asked()));
+  if (entry.clears_settings()) clear_settings(*before, &*next, decode_time(entry.result().asked()));
   tag_routes(input_tags(), changed);
   forget_drains();
   return {};
@@ -169,12 +173,12 @@ void State::forget_drains() {
 
 // Settings go by name, and a later thing of the same name must not find them. Those of a thing that is added
 // may have come from a backup.
-void State::clear_settings(const pb::Catalog& before, bool ids_stay, PlantTime now) {
+void State::clear_settings(const Catalog& before, const Catalog::Next* edition, PlantTime now) {
   if (settings_.nodes().empty()) return;
   const std::vector<SettingPtr> held = settings_.all();
-  const SettingOwners was = owners_of(settings_, before, ids_stay);
-  const SettingOwners is = owners_of(settings_, catalog(), ids_stay);
-  std::vector<pb::Setting> moved = moved_delays(settings_, was, catalog());
+  const SettingOwners was = owners_of(settings_, before, edition);
+  const SettingOwners is = owners_of(settings_, catalog(), edition);
+  std::vector<pb::Setting> moved = moved_delays(settings_, was, catalog(), edition);
   SettingOwners changed;
   std::ranges::set_symmetric_difference(was, is, std::inserter(changed, changed.end()));
   for (const auto& [node, key, id] : changed) {
@@ -213,13 +217,15 @@ void State::note_called_off(const std::vector<SettingPtr>& before, PlantTime now
 }
 
 // The history keeps their names.
-void State::forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations) {
+void State::forget_removed(const Catalog& before, const Catalog::Next& edition) {
+  const std::vector<DestinationId>& destinations = edition.destinations.removed;
+  const std::vector<SourceId>& sources = edition.sources.removed;
   const auto removed = [&](DestinationId id) { return std::ranges::binary_search(destinations, id); };
   for (const DestinationId id : destinations) schedule_.edit(id, [](Timeline& timeline) { timeline = {}; });
-  if (destinations.empty() && newly_removed(before.sources(), catalog().sources()).empty()) return;
-  const Translation translation(before, catalog());
+  if (destinations.empty() && sources.empty()) return;
+  const Translation translation(before, catalog(), sources);
   const auto altered = [&](const RouteResult& route) {
-    return removed(route.destination) || translation.alters_levels(route);
+    return removed(route.destination) || (!sources.empty() && translation.alters_levels(route));
   };
   for (std::size_t at = history_.records().first(); at < history_.records().end(); ++at) {
     if (std::ranges::none_of(history_.records()[at]->result.routes, altered)) continue;

@@ -20,7 +20,7 @@ Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
   if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, result);
   Changed changed;
   std::string refusal =
-      std::visit(Cases{[&](const ask::Save& save) { return apply_save(save, result); },
+      std::visit(Cases{[&](const ask::Save& save) { return apply_save(save, result, entry.large_library()); },
                        [&](const ask::Erase& erase) { return apply_erase(erase); },
                        [&](const ask::Drain& drain) { return apply_drain(drain); },
                        [&](const ask::Undrain& undrain) { return apply_undrain(undrain); },
@@ -32,7 +32,7 @@ Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
   return changed;
 }
 
-std::string State::apply_save(const ask::Save& save, const SalvoResult& result) {
+std::string State::apply_save(const ask::Save& save, const SalvoResult& result, bool large_library) {
   std::string refusal = save.revision ? library_->check(save.name, save.revision) : "";
   if (!refusal.empty()) return refusal;
   pb::Saved saved;
@@ -53,7 +53,7 @@ std::string State::apply_save(const ask::Save& save, const SalvoResult& result) 
       saved.add_streams(pairing);
   }
   Library library = *library_;
-  refusal = library.put(std::move(saved));
+  refusal = library.put(std::move(saved), large_library ? LibraryRoom() : kFormerLibraryRoom);
   if (refusal.empty()) set_library(std::move(library));
   return refusal;
 }

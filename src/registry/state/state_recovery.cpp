@@ -61,13 +61,35 @@ Record& State::put_heading(const pb::Record& heading) {
   return *history_.edit(key);
 }
 
-void State::note_lost_takes(const pb::Record& heading) {
+// A leader that was lost may have logged its own version of a salvo, which was never committed. The resend
+// was, and that is the one that nodes hold.
+void State::redate(Record& record, const pb::Result& held) const {
+  SalvoResult& salvo = record.result;
+  if (epoch_ns(salvo.time) == held.time()) return;
+  salvo.frame = decode_frame(held.frame());
+  salvo.time = decode_time(held.time());
+  salvo.asked = decode_time(held.asked());
+  for (RouteResult& route : salvo.routes) {
+    if (route.destination == kNoDestination || route.state == TakeState::rejected) continue;
+    const FrameNumber first = schedule_.first_due(route.destination, salvo.time);
+    if (!route.rescheduled) route.frame = first;
+    route.rescheduled = route.frame != first;
+  }
+}
+
+void State::note_lost_takes(const pb::Record& heading, bool notes_copied) {
   const SalvoKey key = digest(heading.result().id());
-  if (history_.record(key)) return;
+  const auto known = history_.record(key);
+  if (known && !notes_copied) return;
   for (int place = 0; place < heading.needed_size(); ++place) {
     const DestinationId id = heading.needed(place) - 1;
     pb::Unadopted* node = id < destinations() ? unadopted_of(id) : nullptr;
-    if (node == nullptr) continue;
+    const bool is_lost =
+        !known || (place < std::ssize(known->result.routes) && is_blank(known->result.routes[place]));
+    const auto is_it = [&](const pb::Unadopted::LostTake& take) {
+      return take.key() == key && take.destination() == id;
+    };
+    if (node == nullptr || !is_lost || (known && std::ranges::any_of(node->takes(), is_it))) continue;
     pb::Unadopted::LostTake& take = *node->add_takes();
     take.set_key(key);
     take.set_destination(id);
@@ -157,8 +179,11 @@ Changed State::apply_adoption(const pb::AdoptEntry& entry, PlantTime made) {
     node = std::move(found.mapped());
   }
   if (node.restore().salvo().entry() <= entry.recovered()) node.clear_restore();  // the node has had that
-  for (const pb::Record& heading : entry.salvos()) note_lost_takes(heading);
-  for (const pb::Record& heading : entry.salvos()) put_heading(heading);
+  for (const pb::Record& heading : entry.salvos()) note_lost_takes(heading, entry.notes_copied());
+  for (const pb::Record& heading : entry.salvos()) {
+    Record& record = put_heading(heading);
+    if (entry.redates_salvos() && record.entry <= entry.recovered()) redate(record, heading.result());
+  }
   if (node.has_restore() && !entry.timelines().empty()) put_heading(node.restore().salvo());
   if (!entry.settings().empty()) {
     Settings settings = settings_;

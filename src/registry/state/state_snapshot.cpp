@@ -36,7 +36,7 @@ std::vector<Timeline> read_timelines(const pb::Piece& piece) {
 
 struct Writer {
   pb::Piece head;
-  std::shared_ptr<const pb::Catalog> catalog;
+  std::shared_ptr<const Catalog> catalog;
   Timelines timelines;
   History::Records records;
   History::Stubs stubs;
@@ -44,6 +44,8 @@ struct Writer {
   Library::Salvos saved;
   Overrides overrides;
   ThirdPartyLocks locks;
+  std::shared_ptr<const NumberedNames> numbered;
+  std::size_t names_written = 0;
   std::set<SalvoKey> lasts;  // of each user
   std::string catalog_bytes;
   std::size_t catalog_written = 0;
@@ -51,7 +53,7 @@ struct Writer {
 
   std::optional<std::string> operator()() {
     if (!std::exchange(begun, true)) {
-      catalog_bytes = catalog->SerializeAsString();
+      catalog_bytes = catalog->bytes();
       return head.SerializeAsString();
     }
     pb::Piece piece;
@@ -114,6 +116,15 @@ struct Writer {
       const auto& lock = *piece.add_third_party_locks() = *locks.extract(locks.begin()).mapped();
       return 1 + lock.ByteSizeLong() / kBytesPerItem;
     }
+    if (const std::size_t sources = numbered->sources.size();
+        names_written < sources + numbered->destinations.size()) {
+      const bool is_source = names_written < sources;
+      const std::string& name =
+          is_source ? numbered->sources[names_written] : numbered->destinations[names_written - sources];
+      is_source ? piece.add_numbered_sources(name) : piece.add_numbered_destinations(name);
+      ++names_written;
+      return 1 + name.size() / kBytesPerItem;
+    }
     if (stubs.size() == 0) return 0;
     const Stub& stub = stubs[stubs.first()];
     piece.add_stub_keys(stub.key);
@@ -160,7 +171,8 @@ log::SnapshotPieces State::snapshot() {
                 .settings = settings_.all(),
                 .saved = library_->salvos(),
                 .overrides = overrides_.freeze(),
-                .locks = *third_party_locks_};
+                .locks = *third_party_locks_,
+                .numbered = numbered_};
   std::tie(writer.records, writer.stubs) = history_.freeze();
   writer.lasts = history_.last_of_each_user();
   writer.head.set_format(kStoredFormat);
@@ -179,6 +191,7 @@ void State::restore(std::span<const std::string> pieces) {
   State state(limits_);
   std::string catalog;
   Library library;
+  NumberedNames numbered;
   ThirdPartyLocks locks;
   for (const std::string& bytes : pieces) {
     pb::Piece piece;
@@ -201,12 +214,15 @@ void State::restore(std::span<const std::string> pieces) {
       state.overrides_.push_back(std::make_shared<const pb::Override>(each));
     for (const pb::ThirdPartyLock& each : piece.third_party_locks())
       locks[each.id()] = std::make_shared<const pb::ThirdPartyLock>(each);
+    std::ranges::copy(piece.numbered_sources(), std::back_inserter(numbered.sources));
+    std::ranges::copy(piece.numbered_destinations(), std::back_inserter(numbered.destinations));
     read_history(piece, state.history_, state.closing_);
     for (const pb::Setting& setting : piece.settings()) state.settings_.put(setting);
   }
   state.schedule_.set_catalog(catalog);
   state.set_library(std::move(library));
   state.set_locks(std::move(locks));
+  state.set_numbered(std::move(numbered));
 
   if (std::cmp_not_equal(state.destinations(), state.catalog().destinations_size())) throw FormatError();
   for (int id = 0; id < state.catalog().destinations_size(); ++id) {

@@ -6,7 +6,7 @@
 
 namespace fabric::registry {
 
-TagsByFlow by_flow(const TagsByKey& inputs, const pb::Catalog& catalog) {
+TagsByFlow by_flow(const TagsByKey& inputs, const Catalog& catalog) {
   std::set<std::string_view> sources;
   for (const auto& [key, tag] : inputs) {
     if (tag != kUntagged) sources.insert(setting_key::owner(key));
@@ -27,7 +27,7 @@ TagsByFlow by_flow(const TagsByKey& inputs, const pb::Catalog& catalog) {
 bool fill_in(StreamTags& tags, const Flows& flows, const TagsByFlow& streams) {
   bool any = false;
   for (std::size_t level = 0; level < flows.size(); ++level) {
-    const auto stream = streams.find(flows[level]);
+    const auto stream = streams.find(whole_flow(flows[level]));
     if (stream == streams.end() || tags[level] != kUntagged) continue;
     tags.set(level, stream->second);
     any = true;
@@ -47,7 +47,7 @@ void State::tag_routes(const TagsByKey& inputs, Changed& changed) {
   const TagsByFlow streams = by_flow(inputs, catalog());
   if (streams.empty()) return;
   const auto has_one = [&](const Flows& flows) {
-    return std::ranges::any_of(flows, [&](FlowId flow) { return streams.contains(flow); });
+    return std::ranges::any_of(flows, [&](FlowId flow) { return streams.contains(whole_flow(flow)); });
   };
   for (DestinationId id = 0; id < schedule_.size(); ++id) {
     const Timeline& held = schedule_[id];

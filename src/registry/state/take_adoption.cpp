@@ -5,6 +5,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "registry/state/as_run.h"
+#include "registry/state/heading.h"
 #include "registry/state/locks.h"
 #include "registry/state/relocks.h"
 #include "registry/state/take_changes.h"
@@ -53,11 +54,12 @@ class TakeChanges::Adoption {
         spares_resends_(entry.spares_resends()),
         dates_locks_(entry.dates_locks()),
         heeds_set_back_(entry.heeds_set_back()),
+        redates_salvos_(entry.redates_salvos()),
         now_(now),
         id_(held.destination()),
         relocked_(std::ranges::binary_search(node.relocked(), id_)),
         own_(changes.schedule_[id_]),
-        held_(decode(held)),
+        held_(at_their_instants(decode(held))),
         next_(held_) {}
 
   void apply() {
@@ -77,6 +79,23 @@ class TakeChanges::Adoption {
   }
 
  private:
+  // The link offset may have moved since the node was given its cues: see State::keep_instants. No log of a
+  // format before 5 has such a move.
+  Timeline at_their_instants(Timeline held) const {
+    const OutputTimes times = changes_.schedule_.catalog()->times_of(id_);
+    if (times.changes.empty()) return held;
+    FrameNumber last;
+    for (Take& take : held.takes) {
+      const bool waits = !take.immediate && !take.aired && take.reschedules == 0;
+      const Record* salvo = waits ? changes_.drafts_.record(take.key) : nullptr;
+      if (salvo != nullptr && salvo->result.time > now_)
+        take.frame = take.place = times.first_due(salvo->result.time);
+      last = take.place = std::max(take.place, last);  // they keep their order
+      take.frame = std::max(take.frame, take.place);
+    }
+    return held;
+  }
+
   PlantTime due(const Take& take) const { return changes_.schedule_.due(id_, take.place); }
   PlantTime locked_at(const pb::Lock& lock) const { return dates_locks_ ? decode_time(lock.since()) : now_; }
 
@@ -182,8 +201,9 @@ class TakeChanges::Adoption {
     }
     for (std::size_t level = 0; level < held_.level_cuts.size(); ++level) {
       if (held_.level_cuts[level].salvo != take.key) continue;
+      const FrameNumber first = redates_salvos_ ? route.frame : take.place;  // see State::redate
       route.frame = changes_.schedule_.first_due(id_, held_.level_cuts[level].due);
-      route.rescheduled = route.rescheduled || route.frame != take.place;
+      route.rescheduled = route.rescheduled || route.frame != first;
       return;
     }
     recall_frame(take, route);
@@ -241,6 +261,7 @@ class TakeChanges::Adoption {
   const bool spares_resends_;
   const bool dates_locks_;
   const bool heeds_set_back_;
+  const bool redates_salvos_;
   const PlantTime now_;
   const DestinationId id_;
   const bool relocked_;

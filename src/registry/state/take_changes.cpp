@@ -171,6 +171,10 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
                           : "it was not needed, since the right sources were playing";
       route->levels = put_back_levels(timeline.base);
     }
+    // A node that states what it cut from leaves out what it doubts, so an earlier take casts no doubt on
+    // that.
+    const bool stated = entry.trusts_from() && has_report && reported.state == TakeState::cut &&
+                        !reported.report->from().empty();
     Flows before = played;
     StreamTags tags_before = tags;
     for (LevelChange& change : route->levels) {
@@ -178,7 +182,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
       if (!change.aired && is_one_of(reported.state, {TakeState::unknown, TakeState::resumed}))
         unsure[change.level] = true;
       if (!change.aired) continue;
-      if (unsure[change.level] && change.from == played[change.level]) change.from = kKeepFlow;
+      if (!stated && unsure[change.level] && change.from == played[change.level]) change.from = kKeepFlow;
       if (change.from != played[change.level]) tags_before.set(change.level, kLostStream);
       tags.set(change.level, (take.repair ? timeline.tags : take.tags)[change.level]);
       before[change.level] = change.from;

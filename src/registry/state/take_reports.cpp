@@ -8,12 +8,20 @@ namespace {
 // Some of it goes into the log.
 bool is_well_formed(const Plant& plant, const pb::TakeReport& take) {
   const auto fits = [&](const WireFlows& wire) {
-    const auto exists = [&](FlowId flow) { return !is_flow(flow) || flow < plant.flows.size(); };
+    const auto exists = [&](FlowId flow) { return !is_flow(flow) || plant.has_flow(flow); };
     return wire.empty() ||
            (std::cmp_equal(wire.size(), plant.destinations[take.destination()].levels.size()) &&
             std::ranges::all_of(wire, exists, decode_flow));
   };
   return take.state() <= static_cast<std::uint32_t>(kLastTakeState) && fits(take.from()) && fits(take.to());
+}
+
+// Its time is kept only if the frame does not give it, and another link offset could.
+pb::TakeReport as_kept(const Plant& plant, pb::TakeReport take) {
+  const Nanos apart = abs(decode_time(take.due()) -
+                          due_at(plant.destinations[take.destination()], decode_frame(take.frame())));
+  if (apart == 0ns || apart > kLongestLinkOffset) take.clear_due();
+  return take;
 }
 
 }  // namespace
@@ -40,7 +48,8 @@ void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& rep
   const auto which = [](const pb::TakeReport* take) { return std::pair(take->destination(), take->key()); };
   std::ranges::sort(in_order, {}, which);
   said.takes.reserve(in_order.size());
-  for (const pb::TakeReport* take : in_order) said.takes.emplace_hint(said.takes.end(), which(take), *take);
+  for (const pb::TakeReport* take : in_order)
+    said.takes.emplace_hint(said.takes.end(), which(take), as_kept(plant, *take));
   for (const pb::Stray& stray : report.strays()) {
     if (its_own(stray.destination())) said.strays.push_back(stray);
   }

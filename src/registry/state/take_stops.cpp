@@ -197,7 +197,7 @@ void TakeChanges::drop_settings_if_void(Record& record, const std::string& cause
 
 // Of a take that has failed. They would push out those that its receivers still play.
 void TakeChanges::drop_activations(const Record& record, DestinationId destination) {
-  const pb::Catalog& catalog = *schedule_.catalog();
+  const Catalog& catalog = *schedule_.catalog();
   const auto& item = catalog.destinations(static_cast<int>(destination));
   if (std::cmp_greater_equal(item.node(), catalog.processes_size())) return;
   const SettingsByKey& held = settings_.of(catalog.processes(static_cast<int>(item.node()))).by_key;

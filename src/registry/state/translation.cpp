@@ -3,23 +3,16 @@
 #include <fmt/core.h>
 
 #include "control/codec.h"
+#include "plant/channel_map.h"
+#include "plant/stored_offsets.h"
 
 namespace fabric::registry {
 namespace {
 
-using Items = google::protobuf::RepeatedPtrField<pb::Catalog::Item>;
-
-std::unordered_map<std::string_view, int> by_name(const Items& items) {
+std::unordered_map<std::string_view, int> by_name(const Catalog::Items& items, int from = 0) {
   std::unordered_map<std::string_view, int> positions;
-  for (int i = 0; i < items.size(); ++i) positions[items[i].name()] = i;
+  for (int i = from; i < items.size(); ++i) positions[items[i].name()] = i;
   return positions;
-}
-
-std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name) {
-  for (int i = 0; i < shape.levels_size(); ++i) {
-    if (shape.levels(i).name() == name) return i;
-  }
-  return std::nullopt;
 }
 
 StreamTags move_tags(const StreamTags& tags, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
@@ -32,31 +25,28 @@ StreamTags move_tags(const StreamTags& tags, const pb::Catalog::Shape& from, con
 
 // The first frame of the new shape that is due no sooner than `frame` was.
 FrameNumber convert(FrameNumber frame, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
-  return first_frame_due(due_in(from, frame), {to.rate_num(), to.rate_den()}, Nanos{to.link_offset()});
+  return OutputTimes{
+      {to.rate_num(), to.rate_den()}, Nanos{to.link_offset()}, read_offset_changes(to.offset_changes())}
+      .first_due(due_in(from, frame));
 }
 
 }  // namespace
 
 PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
-  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
+  return OutputTimes{{shape.rate_num(), shape.rate_den()},
+                     Nanos{shape.link_offset()},
+                     read_offset_changes(shape.offset_changes())}
+      .due(frame);
 }
 
-bool is_consistent(const pb::Catalog& catalog) {
-  const auto has_shape = [&](const pb::Catalog::Item& item) {
-    return std::cmp_less(item.shape(), catalog.shapes_size()) &&
-           catalog.shapes(item.shape()).levels_size() == item.flows_size();
-  };
-  const auto has_rate = [&](const pb::Catalog::Item& item) {
-    const auto& shape = catalog.shapes(item.shape());
-    return shape.rate_num() > 0 && shape.rate_den() > 0 && shape.rate_den() < kNanosPerSecond;
-  };
-  return std::ranges::all_of(catalog.sources(), has_shape) &&
-         std::ranges::all_of(catalog.destinations(), has_shape) &&
-         std::ranges::all_of(catalog.destinations(), has_rate);
+std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name) {
+  for (int i = 0; i < shape.levels_size(); ++i) {
+    if (shape.levels(i).name() == name) return i;
+  }
+  return std::nullopt;
 }
 
-Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough,
-                         bool keeps_frames)
+Translation::Translation(const Catalog& before, const Catalog& after, bool thorough, bool keeps_frames)
     : before_(before),
       after_(after),
       thorough_(thorough),
@@ -70,26 +60,31 @@ Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bo
     old_destinations_[id] = was->second;
     new_destinations_[was->second] = id;
   }
-  match_flows();
+  const auto sources = by_name(after.sources());
+  for (const Catalog::Item& source : before.sources()) match_flows(source, sources);
 }
 
-void Translation::match_flows() {
-  const auto positions = by_name(after_.sources());
-  for (const auto& old_source : before_.sources()) {
-    const auto found = positions.find(old_source.name());
-    const auto* source = found == positions.end() ? nullptr : &after_.sources(found->second);
-    const Shape& from = before_.shapes(old_source.shape());
-    for (int i = 0; i < from.levels_size(); ++i) {
-      const FlowId flow = decode_flow(old_source.flows(i));
-      const std::string& name = from.levels(i).name();
-      const auto level = source != nullptr ? find_level(after_.shapes(source->shape()), name) : std::nullopt;
-      if (!level) {
-        gone_[flow] = {old_source.name(), name};
-        continue;
-      }
-      const std::uint64_t format = after_.shapes(source->shape()).levels(*level).format();
-      flows_[flow] = {decode_flow(source->flows(*level)), format, format == from.levels(i).format()};
+Translation::Translation(const Catalog& before, const Catalog& after, std::span<const SourceId> removed)
+    : before_(before), after_(after) {
+  const auto added = by_name(after.sources(), before.sources_size());
+  for (const SourceId id : removed) match_flows(before.sources()[id], added);
+}
+
+void Translation::match_flows(const Catalog::Item& old_source,
+                              const std::unordered_map<std::string_view, int>& positions) {
+  const auto found = positions.find(old_source.name());
+  const auto* source = found == positions.end() ? nullptr : &after_.sources(found->second);
+  const Shape& from = before_.shapes(old_source.shape());
+  for (int i = 0; i < from.levels_size(); ++i) {
+    const FlowId flow = decode_flow(old_source.flows(i));
+    const std::string& name = from.levels(i).name();
+    const auto level = source != nullptr ? find_level(after_.shapes(source->shape()), name) : std::nullopt;
+    if (!level) {
+      gone_[flow] = {old_source.name(), name};
+      continue;
     }
+    const std::uint64_t format = after_.shapes(source->shape()).levels(*level).format();
+    flows_[flow] = {decode_flow(source->flows(*level)), format, format == from.levels(i).format()};
   }
 }
 
@@ -101,11 +96,13 @@ Flows Translation::translate(const Flows& flows, const Shape& from, const Shape&
     if (!level) continue;
     out[i] = flows[*level];
     if (!is_flow(out[i])) continue;
-    const auto found = flows_.find(out[i]);
+    const auto found = flows_.find(whole_flow(out[i]));
     const Successor next = found == flows_.end() ? Successor{} : found->second;
     const std::uint64_t format = to.levels(i).format();
     const bool unchanged = next.same_format && format == from.levels(*level).format();
-    out[i] = unchanged || next.format == format ? next.flow : kNoFlow;
+    // In another format, the same channel numbers may hold other sound.
+    const std::optional<ChannelRange> channels = channels_of(out[i]);
+    out[i] = unchanged || (next.format == format && !channels) ? with_channels(next.flow, channels) : kNoFlow;
     if (out[i] == kNoFlow) out[i] = if_gone;
   }
   return out;
@@ -212,12 +209,14 @@ bool Translation::alters_levels(const RouteResult& route) const {
     const auto next = flows_.find(flow);
     return next == flows_.end() ? gone_.contains(flow) : next->second.flow != flow;
   };
-  const auto alters = [&](const LevelChange& change) { return moves(change.from) || moves(change.to); };
+  const auto alters = [&](const LevelChange& change) {
+    return moves(whole_flow(change.from)) || moves(whole_flow(change.to));
+  };
   return std::ranges::any_of(route.levels, alters) || std::ranges::any_of(route.cancelled, alters);
 }
 
 void Translation::translate_levels(SalvoResult& salvo, RouteResult& route, DestinationId now) const {
-  const Shape& from = route.destination >= new_destinations_.size()
+  const Shape& from = std::cmp_greater_equal(route.destination, before_.destinations_size())
                           ? Shape::default_instance()
                           : before_.shapes(before_.destinations(route.destination).shape());
   const Shape& to =
@@ -236,11 +235,13 @@ void Translation::translate_levels(SalvoResult& salvo, RouteResult& route, Desti
 }
 
 FlowId Translation::translate_played(SalvoResult& salvo, FlowId flow, const std::string& level) const {
-  if (const auto next = flows_.find(flow); next != flows_.end()) return next->second.flow;
-  const auto gone = gone_.find(flow);
+  if (const auto next = flows_.find(whole_flow(flow)); next != flows_.end())
+    return with_channels(next->second.flow, channels_of(flow));
+  const auto gone = gone_.find(whole_flow(flow));
   if (gone == gone_.end()) return flow;
   const auto [source, own_level] = gone->second;
-  return former(salvo, own_level == level ? std::string(source) : fmt::format("{}:{}", source, own_level));
+  return former(salvo, (own_level == level ? std::string(source) : fmt::format("{}:{}", source, own_level)) +
+                           channels_suffix(flow));
 }
 
 }  // namespace fabric::registry

@@ -1,24 +1,25 @@
 // Carries stored routes from one catalog to the next, by name.
 #pragma once
 
-#include "control/catalog.pb.h"
+#include "registry/state/catalog.h"
 #include "registry/state/history.h"
 #include "registry/state/stored.pb.h"
 
 namespace fabric::registry {
 
-// Whether every position in it points at something.
-bool is_consistent(const pb::Catalog& catalog);
-
 PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame);
+
+std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string& name);
 
 // A level whose flow is gone, or no longer fits it, becomes unrouted. Both catalogs must outlive this.
 class Translation {
  public:
   // If it is `thorough`, what has played keeps its frames and times, and an undo knows that a flow is gone.
   // The entries of earlier releases are not.
-  Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough = false,
-              bool keeps_frames = false);
+  Translation(const Catalog& before, const Catalog& after, bool thorough = false, bool keeps_frames = false);
+
+  // To the next edition, in which ids stay. It can do only what the as-run record needs, as below.
+  Translation(const Catalog& before, const Catalog& after, std::span<const SourceId> removed);
 
   // kNoDestination for one that is new.
   DestinationId old_destination(DestinationId destination) const { return old_destinations_[destination]; }
@@ -45,15 +46,16 @@ class Translation {
     bool same_format = false;
   };
 
-  void match_flows();
+  void match_flows(const Catalog::Item& old_source,
+                   const std::unordered_map<std::string_view, int>& positions);
   FlowId translate_played(SalvoResult& salvo, FlowId flow, const std::string& level) const;
   Flows translate(const Flows& flows, const Shape& from, const Shape& to, FlowId on_new_level,
                   FlowId if_gone = kNoFlow) const;
 
-  const pb::Catalog& before_;
-  const pb::Catalog& after_;
-  bool thorough_;
-  bool keeps_frames_;  // of takes that ended without playing, too
+  const Catalog& before_;
+  const Catalog& after_;
+  bool thorough_ = false;
+  bool keeps_frames_ = false;  // of takes that ended without playing, too
   std::vector<DestinationId> old_destinations_;
   std::vector<DestinationId> new_destinations_;
   std::unordered_map<FlowId, Successor> flows_;

@@ -1,1 +1,1 @@
-fabric_library(api fabric_agent fabric_diagnosis fabric_edge fabric_http fabric_registry fabric_security)
+fabric_library(api fabric_agent fabric_diagnosis fabric_edge fabric_http fabric_routing fabric_security)

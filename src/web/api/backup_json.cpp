@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "control/timing.h"
+#include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/load.h"
 #include "registry/core/strangers.h"
@@ -39,7 +40,7 @@ std::string misfit(const Plant& plant, const RouteRequest& route) {
   const Destination& destination = plant.destinations[route.destination];
   for (std::size_t level = 0; level < route.flows.size(); ++level) {
     const FlowId flow = route.flows[level];
-    if (flow < kKeepFlow && !can_feed(plant.flows[flow].format, destination.levels[level].format)) {
+    if (flow < kKeepFlow && !can_play(plant, flow, destination.levels[level])) {
       return fmt::format("its {} has another format", destination.levels[level].name);
     }
   }
@@ -90,27 +91,49 @@ void keep_levels_of_then(const boost::json::object& given, const Plant& then, co
   }
 }
 
-// "cam1:audio2" may have been a source's name then and be a level's now, or the other way round.
+// "cam1:audio2" or "cam1@2" may have been a source's name then and be a part of one now, or the other way
+// round.
 void keep_meanings_of_then(const boost::json::object& given, const Plant& then, const Names& names,
                            RouteRequest& route) {
-  const Plant& plant = names.plant();
+  const auto was_source = [&](std::string_view name) { return then.source_ids.contains(std::string(name)); };
   for (std::size_t i = 0; route.refusal.empty() && i < route.flows.size(); ++i) {
-    const auto* value = given.if_contains(names.levels_of(route.destination)[i]);
+    std::string_view level = names.levels_of(route.destination)[i];
+    const auto* value = given.if_contains(level);
     if (value == nullptr || !value->is_string() || !is_flow(route.flows[i])) continue;
-    const std::string name(value->get_string());
-    const std::size_t colon = name.rfind(':');
-    if (colon == std::string::npos) continue;
-    if (then.source_ids.contains(name)) {
+    std::string_view name = value->get_string();
+    if (was_source(name)) {
       if (!names.sources().find(name)) route.refusal = names.sources().unknown(name, false);
       continue;
     }
-    const std::string source(without_colons(then, std::string_view(name).substr(0, colon)));
-    if (!then.source_ids.contains(source)) continue;
-    const auto id = names.sources().find(source);
-    route.flows[i] = id ? flow_on_level(plant, *id, name.substr(colon + 1)) : kNoFlow;
-    if (route.flows[i] == kNoFlow)
-      route.refusal = fmt::format("\"{}\" sends no {}", source, name.substr(colon + 1));
+    const std::optional<ChannelRange> channels = strip_channels(name);
+    const std::size_t colon = was_source(name) ? std::string_view::npos : name.rfind(':');
+    const bool names_level = colon != std::string_view::npos;
+    if (names_level) {
+      level = name.substr(colon + 1);
+      name = without_colons(then, name.substr(0, colon));
+    }
+    if (!was_source(name)) continue;
+    FlowId flow = kNoFlow;
+    if (const auto id = names.sources().find(name))
+      flow = names_level ? flow_on_level(names.plant(), *id, level) : names.flow_for(*id, level);
+    route.flows[i] = with_channels(flow, channels);
+    if (flow == kNoFlow) route.refusal = fmt::format("\"{}\" sends no {}", name, level);
   }
+}
+
+void write_numbered(JsonText& json, const std::vector<std::string>& names) {
+  json.open('[');
+  for (const std::string& name : names) json.text(name);
+  json.close(']');
+}
+
+std::vector<std::string> read_numbered(const Field& list) {
+  std::vector<std::string> names;
+  list.each([&](const Field& name) { names.emplace_back(name.name()); });
+  list.require(
+      names.size() <= kMaxPanelNumbers && std::set(names.begin(), names.end()).size() == names.size(),
+      fmt::format("at most {} different names", kMaxPanelNumbers));
+  return names;
 }
 
 }  // namespace
@@ -140,6 +163,12 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
     write_route(json, names, id, status.destination(id).wanted);
   write_locks(json.close(']').key("locks"), names, status);
   write_settings(json.key("settings"), plant, status, settings);
+  if (const registry::NumberedNames& numbered = *status.contents().numbered;
+      !numbered.sources.empty() || !numbered.destinations.empty()) {
+    write_numbered(json.key("panel_numbers").open('{').key("sources"), numbered.sources);
+    write_numbered(json.key("destinations"), numbered.destinations);
+    json.close('}');
+  }
   return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
 }
 
@@ -181,6 +210,10 @@ Backup read_backup(std::string_view body, const Names& names) {
     backup.rest.settings = read_settings(*settings, names.plant(), backup.skipped);
   if (const auto* saved = object->if_contains("saved"))
     backup.rest.library = read_library(*saved, backup.rest.settings.value_or(std::vector<pb::Setting>()));
+  if (const auto* given = object->if_contains("panel_numbers")) {
+    const Field numbers(*given, "panel_numbers");
+    backup.rest.numbered = {read_numbered(numbers["sources"]), read_numbered(numbers["destinations"])};
+  }
   return backup;
 }
 
@@ -192,8 +225,8 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
     const Destination& destination = names.plant().destinations[id];
     const DestinationStatus seen = status.destination(id);
     // A take that its node has yet to report is undone like any other.
-    const bool unreported =
-        seen.status == Liveness::pending && seen.reason != registry::kEstranged && before[id] != routes[id];
+    const bool follows_log = !shuns(status.contents().latest[destination.node].era, status.contents().era);
+    const bool unreported = follows_log && before[id] != routes[id];
     const auto now = unreported ? std::span(before[id].data(), before[id].size()) : seen.active;
     const bool known = status.age(destination.node) <= timing::kEvidenceAge;
     if (known && std::ranges::equal(now, routes[id])) continue;

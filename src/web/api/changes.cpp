@@ -79,6 +79,7 @@ std::string Changes::advance(const StatusSnapshot& status) {
     if (!plant.processes[id].removed) write_process(json, plant, id, status);
   });
   text += advance_salvos(status);
+  observations_ = status.contents().observations;
   if (std::exchange(library_, status.contents().library) != status.contents().library)
     text += library_event(*library_);
 
@@ -87,6 +88,20 @@ std::string Changes::advance(const StatusSnapshot& status) {
   for (const ThirdParty& guest : guests) guest_names.insert(guest.name);
   const auto before = std::exchange(guests_, std::move(guest_names));
   return std::ranges::includes(guests_, before) ? text : everything(status);
+}
+
+std::string Changes::advance_reported(const StatusSnapshot& status) {
+  if (!records_) return {};
+  const registry::Observations before = std::exchange(observations_, status.contents().observations);
+  std::vector<std::string_view> changed;
+  for (DestinationId id = 0; id < before.size(); ++id) {
+    if (before[id] == observations_[id]) continue;
+    JsonText json;
+    write_destination(json, *names_, id, status.destination(id));
+    if (std::string row = json.take(); row != destinations_[id])
+      changed.emplace_back(destinations_[id] = std::move(row));
+  }
+  return list_event("destinations", changed);
 }
 
 // A record that is edited is a new object, though its row may be the same.

@@ -12,6 +12,9 @@ class Changes {
   // The events since the last snapshot. Empty if nothing changed.
   std::string advance(const StatusSnapshot& status);
 
+  // Between two of those, at far less cost: only the destinations of which a node has said something new.
+  std::string advance_reported(const StatusSnapshot& status);
+
   // The events that bring a new subscriber up to `status`, which must be the last snapshot.
   std::string everything(const StatusSnapshot& status) const;
 
@@ -26,6 +29,7 @@ class Changes {
   std::shared_ptr<const registry::Library> library_;
   std::optional<registry::History::Records> records_;  // of the last snapshot
   registry::Timelines timelines_;                      // likewise
+  registry::Observations observations_;                // likewise
   std::map<SalvoKey, std::string> open_;               // salvos whose rows also depend on what nodes report
 };
 

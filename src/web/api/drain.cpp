@@ -4,6 +4,7 @@
 #include "registry/planning/context.h"
 #include "web/api/front.h"
 #include "web/api/known.h"
+#include "web/api/timing.h"
 #include "web/api/words.h"
 #include "web/http/error.h"
 
@@ -11,9 +12,6 @@ namespace fabric::api {
 namespace {
 
 constexpr std::string_view kKeys[] = {"id"};
-
-// A router drops its flows at once, so a fault that came before its drain must have had time to show.
-constexpr Nanos kTimeToNotice = 700ms;
 
 using Judged = std::function<void(const StatusSnapshot&, const diagnosis::Harm&)>;
 
@@ -24,11 +22,7 @@ struct DrainCase {
 };
 
 ProcessId process_in(const Call& call, const Plant& plant) {
-  const std::string& name = call.arguments.at("name");
-  const auto found = plant.process_ids.find(name);
-  if (found == plant.process_ids.end())
-    throw NotInPlant(unknown_name("process", name, plant.process_ids), 404);
-  return found->second;
+  return process_named(plant, call.arguments.at("name"));
 }
 
 void with_case(const Front& front, ProcessId process, const web::Reply& reply,
@@ -112,7 +106,8 @@ void drain(const Front& front, const Call& call, const web::Reply& reply) {
       const Judged then = submit(front.registry.wake(now), answer);
       if (front.names->plant().processes[process].role != Role::router)
         return judge(front, process, answer, then);
-      front.registry.after(now, kTimeToNotice, [=](LocalTime) { judge(front, process, answer, then); });
+      front.registry.after(now, timing::kTimeToNotice,
+                           [=](LocalTime) { judge(front, process, answer, then); });
     });
   });
 }

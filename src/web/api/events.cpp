@@ -5,6 +5,7 @@
 
 #include "web/api/changes.h"
 #include "web/api/front.h"
+#include "web/api/timing.h"
 #include "web/api/words.h"
 #include "web/http/fair_share.h"
 
@@ -13,8 +14,6 @@ namespace {
 
 using Message = std::shared_ptr<const std::string>;
 
-constexpr auto kPeriod = 250ms;
-constexpr auto kPatience = 600ms;  // for a quorum, so that no second passes without a tick
 constexpr std::size_t kKeptBatches =
     240;  // a minute: also how long it reads on for a subscriber to come back
 constexpr std::size_t kKeptBytes = 4U << 20U;  // less than a stream may queue
@@ -38,6 +37,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
     }
     subscribers_.push_back({std::move(stream), std::move(after), holder});
     list_holders();
+    if (!std::exchange(awaits_cuts_, true)) await_cuts(0);
     if (changes_) return;
     changes_.emplace(front_.names);
     run_ = fmt::format("{:08x}-", std::random_device()());
@@ -64,9 +64,33 @@ class Feed : public std::enable_shared_from_this<Feed> {
   }
 
   void read() {
-    front_.with_status_within(kPatience, [self = shared_from_this()](auto status) {
+    front_.with_status_within(timing::kEventsPatience, [self = shared_from_this()](auto status) {
       self->front_.in_background([self, status] { self->publish(*status); });
     });
+  }
+
+  // A cut does not wait for the next tick.
+  void await_cuts(std::uint64_t seen) {
+    front_.service.await_status(seen, [self = shared_from_this(), seen](auto status) {
+      self->front_.in_background([self, status, seen] {
+        self->awaits_cuts_ = !self->subscribers_.empty();
+        if (!self->awaits_cuts_) return;
+        self->await_cuts(status ? status->contents().news : seen);
+        if (status) self->publish_cuts(*status);
+      });
+    });
+  }
+
+  // Only a tick can say that the plant has changed, or that the quorum is gone.
+  void publish_cuts(const StatusSnapshot& status) {
+    if (!changes_ || !status.confirmed() ||
+        status.plant().edition.number() != front_.names->plant().edition.number())
+      return;
+    const auto cuts = std::make_shared<const std::string>(changes_->advance_reported(status));
+    since_tick_ += *cuts;
+    for (const Subscriber& subscriber : subscribers_) {
+      if (!subscriber.after && !cuts->empty()) subscriber.stream->send(cuts);
+    }
   }
 
   void publish(const StatusSnapshot& status) {
@@ -78,7 +102,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
       return;
     }
     const auto changes = std::make_shared<const std::string>(changes_->advance(status));
-    keep({id(), changes});
+    keep({id(), std::make_shared<const std::string>(std::exchange(since_tick_, {}) + *changes)});
     ++ticks_;
     JsonText json;
     write_moment(json.open('{'), front_.names->plant(), status).close('}');
@@ -100,7 +124,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
 
     idle_ticks_ = subscribers_.empty() ? idle_ticks_ + 1 : 0;
     if (idle_ticks_ <= kKeptBatches)
-      return front_.in_background([self = shared_from_this()] { self->read(); }, kPeriod);
+      return front_.in_background([self = shared_from_this()] { self->read(); }, timing::kEventsPeriod);
     changes_.reset();
     batches_.clear();
     bytes_ = 0;
@@ -132,6 +156,8 @@ class Feed : public std::enable_shared_from_this<Feed> {
   std::size_t idle_ticks_ = 0;
   std::deque<Batch> batches_;
   std::size_t bytes_ = 0;
+  bool awaits_cuts_ = false;
+  std::string since_tick_;  // the cuts, for a subscriber that resumes from that tick
 };
 
 }  // namespace

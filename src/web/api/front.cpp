@@ -19,6 +19,12 @@ std::shared_ptr<const StatusSnapshot> overtaken(const Plant& plant, const Status
   return std::make_shared<const StatusSnapshot>(plant, std::move(contents));
 }
 
+SalvoCallback answering(std::shared_ptr<const Names> names, web::Reply reply, Front::WriteResult write) {
+  return reply_with(std::move(reply), [names = std::move(names), write](const SalvoResult& result) {
+    return write != nullptr ? write(result, *names) : write_salvo(result, SalvoVerb::submit, *names);
+  });
+}
+
 }  // namespace
 
 StatusCallback Front::for_this_edition(StatusCallback use) const {
@@ -30,21 +36,11 @@ StatusCallback Front::for_this_edition(StatusCallback use) const {
 }
 
 void Front::with_status(StatusCallback use, std::optional<SalvoKey> sought) const {
-  io.post([&registry = registry, checked = for_this_edition(std::move(use)), sought](LocalTime now) {
-    registry.read_status(now, checked, sought);
-  });
+  service.read_status(for_this_edition(std::move(use)), sought);
 }
 
 void Front::with_status_within(Nanos patience, StatusCallback use) const {
-  const auto waiting = std::make_shared<StatusCallback>(for_this_edition(std::move(use)));
-  io.post([&registry = registry, waiting, patience](LocalTime now) {
-    registry.after(now, patience, [&registry, waiting](LocalTime later) {
-      if (const auto late = std::exchange(*waiting, nullptr)) late(registry.unconfirmed_status(later));
-    });
-    registry.read_status(now, [waiting](auto status) {
-      if (const auto in_time = std::exchange(*waiting, nullptr)) in_time(std::move(status));
-    });
-  });
+  service.read_status_within(patience, for_this_edition(std::move(use)));
 }
 
 void Front::with_whole_status(StatusCallback use) const {
@@ -103,17 +99,11 @@ void Front::unless_resent(const SalvoRequest& request, const web::Reply& reply,
 }
 
 void Front::submit(SalvoRequest request, web::Reply reply, WriteResult write) const {
-  const std::string name(subject_of(request.intent));
-  saves->in_turn(name, [front = *this, request = std::move(request), reply = std::move(reply),
-                        write]() mutable { front.submit_now(std::move(request), std::move(reply), write); });
+  service.submit(std::move(request), answering(names, std::move(reply), write));
 }
 
 void Front::submit_now(SalvoRequest request, web::Reply reply, WriteResult write) const {
-  SalvoCallback done = reply_with(std::move(reply), [names = names, write](const SalvoResult& result) {
-    return write != nullptr ? write(result, *names) : write_salvo(result, SalvoVerb::submit, *names);
-  });
-  io.post([&registry = registry, request = std::move(request), done = std::move(done)](
-              LocalTime now) mutable { registry.submit(now, std::move(request), std::move(done)); });
+  service.submit_now(std::move(request), answering(names, std::move(reply), write));
 }
 
 SalvoCallback reply_with(web::Reply reply, std::function<web::Response(const SalvoResult&)> write) {

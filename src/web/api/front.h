@@ -1,11 +1,9 @@
-// How an endpoint reaches its replica's registry from a server's thread. Cheap to copy.
+// The routing service in HTTP's terms, by the names of one edition. Cheap to copy.
 #pragma once
 
-#include "base/io/io.h"
-#include "registry/core/registry.h"
+#include "routing/service.h"
 #include "web/api/background.h"
 #include "web/api/salvo_json.h"
-#include "web/api/save_order.h"
 #include "web/api/status_json.h"
 
 namespace fabric::api {
@@ -16,7 +14,7 @@ struct Front {
   std::shared_ptr<const Names> names;
   Background::Post in_background;
   SenderOnAir sender_on_air = nullptr;
-  std::shared_ptr<SaveOrder> saves;
+  routing::Service service;
 
   // `use` runs on the machine's thread. With `sought`, it is confirmed only as a look-up of that id would be.
   void with_status(StatusCallback use, std::optional<SalvoKey> sought = {}) const;

@@ -3,6 +3,7 @@
 #include "node/agent/agent.h"
 #include "registry/core/registry.h"
 #include "web/api/front.h"
+#include "web/api/gateways.h"
 #include "web/api/json_text.h"
 #include "web/api/metrics.h"
 #include "web/api/origins.h"
@@ -40,67 +41,36 @@ web::Response index_of(const std::vector<Endpoint>& endpoints) {
   return json.close(']').finish();
 }
 
-// Passes salvos to a replica's Registry or a node's Agent.
-template <class Taker>
-class Salvos {
- public:
-  using GetNames = std::function<const Names&()>;
+using GetNames = std::function<const Names&()>;
 
-  Salvos(Io& io, Taker& taker, GetNames names) : io_(io), taker_(taker), names_(std::move(names)) {}
+SalvoCallback answer_as(SalvoVerb verb, const GetNames& names, web::Reply reply) {
+  return reply_with(std::move(reply),
+                    [names, verb](const SalvoResult& result) { return write_salvo(result, verb, names()); });
+}
 
-  void submit(const Call& call, web::Reply reply) const {
-    SalvoRequest request = read_salvo(call.request.body, names_());
+std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
+
+void add_takes(Router& router, const char* path, const routing::Requests& requests, const GetNames& names) {
+  router.add({"POST", path}, [requests, names](const Call& call, web::Reply reply) {
+    SalvoRequest request = read_salvo(call.request.body, names());
     read_sender(call.request, request);
-    post_in_turn([&taker = taker_, request = std::move(request),
-                  done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
-      taker.submit(now, std::move(request), std::move(done));
-    });
-  }
+    requests.submit(std::move(request), answer_as(SalvoVerb::submit, names, std::move(reply)));
+  });
+}
 
-  void look_up(const Call& call, web::Reply reply) const {
-    io_.post([&taker = taker_, id = salvo_id(call), done = answer(SalvoVerb::look_up, std::move(reply))](
-                 LocalTime now) { taker.lookup(now, id, done); });
-  }
-
-  void cancel(const Call& call, web::Reply reply) const {
-    const SalvoRequest request{
-        .id = salvo_id(call), .who = who_asks(call.request), .patience = {call.request.age}};
-    post_in_turn([&taker = taker_, request, done = answer(SalvoVerb::cancel, std::move(reply))](
-                     LocalTime now) { taker.cancel(now, request, done); });
-  }
-
-  const std::shared_ptr<SaveOrder>& saves() const { return saves_; }
-
- private:
-  void post_in_turn(std::function<void(LocalTime)> task) const {
-    saves_->in_turn("", [&io = io_, task = std::move(task)]() mutable { io.post(std::move(task)); });
-  }
-
-  static std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
-
-  SalvoCallback answer(SalvoVerb verb, web::Reply reply) const {
-    return reply_with(std::move(reply), [names = names_, verb](const SalvoResult& result) {
-      return write_salvo(result, verb, names());
-    });
-  }
-
-  Io& io_;
-  Taker& taker_;
-  GetNames names_;
-  std::shared_ptr<SaveOrder> saves_ = std::make_shared<SaveOrder>();
-};
-
-template <class Taker>
-void add_changes(Router& router, const Salvos<Taker>& salvos) {
-  router.add({"POST", "/api/v1/salvos"}, std::bind_front(&Salvos<Taker>::submit, salvos));
-  router.add({"DELETE", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Taker>::cancel, salvos));
+void add_changes(Router& router, const routing::Requests& requests, const GetNames& names) {
+  add_takes(router, "/api/v1/salvos", requests, names);
+  router.add({"DELETE", "/api/v1/salvos/{id}"}, [requests, names](const Call& call, web::Reply reply) {
+    requests.cancel({.id = salvo_id(call), .who = who_asks(call.request), .patience = {call.request.age}},
+                    answer_as(SalvoVerb::cancel, names, std::move(reply)));
+  });
 }
 
 // A node knows only its own destinations. Few nodes are ever asked, so the names are prepared on first use.
 class NodeNames {
  public:
   NodeNames(const Plant& plant, ProcessId self) : plant_(plant) {
-    for (DestinationId id : plant.processes[self].destinations) own_[plant.destinations[id].name] = id;
+    for (DestinationId id : plant.processes[self].destinations) own_.emplace(plant.destinations[id].name, id);
   }
 
   const Names& get() {
@@ -111,7 +81,7 @@ class NodeNames {
 
  private:
   const Plant& plant_;
-  NameIndex::Ids own_;
+  NameIds own_;
   std::once_flag once_;
   std::unique_ptr<Names> names_;
 };
@@ -192,16 +162,21 @@ Router replica_routes(const ProcessView& process, Registry& registry,
   };
   add({"GET", "/readyz"}, &Replica::ready);
   add({"GET", "/metrics"}, &Replica::metrics);
-  const Salvos<Registry> salvos(process.io, registry,
-                                [replica]() -> const Names& { return replica->names(); });
-  add_changes(router, salvos);
-  router.add({"POST", http::kLargeSalvosPath}, std::bind_front(&Salvos<Registry>::submit, salvos));
-  router.add({"GET", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Registry>::look_up, salvos));
+  const routing::Service service(process.io, registry);
+  const GetNames names = [replica]() -> const Names& { return replica->names(); };
+  add_changes(router, service, names);
+  add_takes(router, http::kLargeSalvosPath, service, names);
+  router.add({"GET", "/api/v1/salvos/{id}"}, [service, names](const Call& call, web::Reply reply) {
+    service.look_up(salvo_id(call), answer_as(SalvoVerb::look_up, names, std::move(reply)));
+  });
   add({"GET", "/api/v1/plant"}, &Replica::show<plant_view>);
-  add({"GET", "/api/v1/destinations", {"name", "site", "node", "status"}}, &Replica::show<destinations_view>);
+  add({"GET", "/api/v1/destinations", {"name", "site", "node", "status", "needs"}},
+      &Replica::show<destinations_view>);
   add({"GET", "/api/v1/destinations/{name}"}, &Replica::show<destination_view>);
   add({"GET", "/api/v1/sources", {"name", "site", "node", "status"}}, &Replica::show<sources_view>);
   add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
+  add({"GET", "/api/v1/gateways"}, &Replica::show<gateways_view>);
+  add({"GET", "/api/v1/links"}, &Replica::show<links_view>);
   const auto worker = std::make_shared<Background>();
   router.keep(worker);
   const Front front{process.io,
@@ -209,7 +184,7 @@ Router replica_routes(const ProcessView& process, Registry& registry,
                     {replica, &replica->names()},
                     process.threads ? process.in_background.value_or(worker->poster()) : Background::Post{},
                     process.sender_on_air,
-                    salvos.saves()};
+                    service};
   for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_as_run_route,
                                 add_why_route, add_events_route, add_drain_routes})
     add_routes(router, front);
@@ -221,7 +196,7 @@ Router replica_routes(const ProcessView& process, Registry& registry,
 Router node_routes(const ProcessView& process, Agent& agent) {
   const auto own = std::make_shared<NodeNames>(process.plant, process.self);
   Router router = process_routes(process);
-  add_changes(router, Salvos<Agent>(process.io, agent, [own]() -> const Names& { return own->get(); }));
+  add_changes(router, {process.io, agent}, [own]() -> const Names& { return own->get(); });
   return router;
 }
 

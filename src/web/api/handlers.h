@@ -16,7 +16,7 @@ namespace fabric::api {
 
 struct Front;
 
-// Everything named here must outlive the handler. The two functions run on the machine's thread.
+// Everything named here must outlive the handler. Counting and `not_ready` run on the machine's thread.
 struct ProcessView {
   const Plant& plant;
   ProcessId self;
@@ -28,6 +28,7 @@ struct ProcessView {
       in_background;  // to a worker that outlasts these routes, in place of their own
   std::function<std::string(ProcessId)> url_of;  // may be unset
   SenderOnAir sender_on_air = nullptr;
+  std::function<void(const EachCounterSink&)> count_flows = {}, count_destinations = {};  // of a node
 };
 
 // /metrics, /healthz and /readyz.

@@ -16,10 +16,7 @@ std::string name_played(const Names& names, const SalvoResult& salvo, FlowId flo
   if (flow == kNoFlow) return {};
   if (flow == kKeepFlow) return kNotKnown;
   if (is_former(flow)) return std::string(former_name(salvo, flow));
-  const Plant& plant = names.plant();
-  if (flow >= plant.flows.size()) return kAdded;
-  const std::string& source = plant.source_of(flow).name;
-  return names.flow_for(plant.flow_sources[flow], level) == flow ? source : name_with_level(plant, flow);
+  return names.plant().has_flow(flow) ? names.routed_name(flow, level) : kAdded;
 }
 
 LevelRun run_of(const Names& names, const SalvoResult& salvo, const RouteResult& route,

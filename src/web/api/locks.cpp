@@ -45,11 +45,62 @@ void acknowledge(const Front& front, const Call& call, const web::Reply& reply) 
   front.submit(std::move(body.request), reply, write_lock_reply);
 }
 
-void list_locks(const Front& front, const Call&, const web::Reply& reply) {
+// Every console lists the locks each second, so only the timelines that have been replaced since are read.
+class LockFinder {
+ public:
+  std::vector<DestinationId> locked_in(const registry::Timelines& timelines) {
+    const std::lock_guard lock(mutex_);
+    locked_.resize(timelines.size());
+    std::vector<DestinationId> ids;
+    for (DestinationId id = 0; id < timelines.size(); ++id) {
+      const bool is_same = id < seen_.size() && (&seen_[id] == &timelines[id] || seen_[id] == timelines[id]);
+      if (!is_same) locked_[id] = timelines[id]->lock != nullptr;
+      if (locked_[id]) ids.push_back(id);
+    }
+    seen_ = timelines;
+    return ids;
+  }
+
+ private:
+  std::mutex mutex_;
+  registry::Timelines seen_;
+  std::vector<bool> locked_;
+};
+
+JsonText& write_locks_of(JsonText& json, const Names& names, const StatusSnapshot& status,
+                         const std::vector<DestinationId>& locked) {
+  const registry::Timelines& timelines = status.contents().timelines;
+  json.open('[');
+  for (const DestinationId id : locked) {
+    write_lock(json.open('{').key("destination").raw(names.quoted_destination(id)), *timelines[id]->lock)
+        .close('}');
+  }
+  const registry::ThirdPartyLocks& others = *status.contents().third_party_locks;
+  const auto guests = others.empty() ? std::vector<ThirdParty>() : status.third_parties();
+  for (const auto& [id, held] : others) {
+    // Each is listed under a name that would unlock it.
+    const ThirdParty* guest = find_third_party(guests, id);
+    const bool is_anothers = guest == nullptr && (find_third_party(guests, held->name()) != nullptr ||
+                                                  names.destinations().find(held->name()));
+    const std::string& former = is_anothers ? id : held->name();
+    write_lock(json.open('{')
+                   .key("destination")
+                   .text(guest != nullptr ? guest->name : former)
+                   .key("receiver_id")
+                   .text(id),
+               held->lock())
+        .close('}');
+  }
+  return json.close(']');
+}
+
+void list_locks(const std::shared_ptr<LockFinder>& finder, const Front& front, const Call&,
+                const web::Reply& reply) {
   front.show(
-      [&names = *front.names](const StatusSnapshot& status) {
+      [finder, &names = *front.names](const StatusSnapshot& status) {
         JsonText json;
-        return finish(write_locks(json, names, status), status);
+        return finish(write_locks_of(json, names, status, finder->locked_in(status.contents().timelines)),
+                      status);
       },
       reply);
 }
@@ -97,30 +148,7 @@ JsonText& write_lock(JsonText& json, const pb::Lock& lock) {
 }
 
 JsonText& write_locks(JsonText& json, const Names& names, const StatusSnapshot& status) {
-  const registry::Timelines& timelines = status.contents().timelines;
-  json.open('[');
-  for (DestinationId id = 0; id < timelines.size(); ++id) {
-    if (!timelines[id]->lock) continue;
-    write_lock(json.open('{').key("destination").raw(names.quoted_destination(id)), *timelines[id]->lock)
-        .close('}');
-  }
-  const registry::ThirdPartyLocks& others = *status.contents().third_party_locks;
-  const auto guests = others.empty() ? std::vector<ThirdParty>() : status.third_parties();
-  for (const auto& [id, held] : others) {
-    // Each is listed under a name that would unlock it.
-    const ThirdParty* guest = find_third_party(guests, id);
-    const bool is_anothers = guest == nullptr && (find_third_party(guests, held->name()) != nullptr ||
-                                                  names.destinations().find(held->name()));
-    const std::string& former = is_anothers ? id : held->name();
-    write_lock(json.open('{')
-                   .key("destination")
-                   .text(guest != nullptr ? guest->name : former)
-                   .key("receiver_id")
-                   .text(id),
-               held->lock())
-        .close('}');
-  }
-  return json.close(']');
+  return write_locks_of(json, names, status, LockFinder().locked_in(status.contents().timelines));
 }
 
 std::vector<DestinationId> read_destinations(std::string_view key, const boost::json::value& value,
@@ -157,7 +185,7 @@ void read_locks(const boost::json::value& list, const Names& names, registry::Re
 }
 
 void add_lock_routes(Router& router, const Front& front) {
-  front.add(router, {"GET", "/api/v1/locks"}, list_locks);
+  front.add(router, {"GET", "/api/v1/locks"}, std::bind_front(list_locks, std::make_shared<LockFinder>()));
   front.add(router, {"POST", "/api/v1/locks"}, lock);
   front.add(router, {"POST", "/api/v1/unlock"}, unlock);
   front.add(router, {"POST", "/api/v1/acknowledge"}, acknowledge);

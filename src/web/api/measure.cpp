@@ -3,19 +3,12 @@
 #include <fmt/format.h>
 
 #include "clock/clock.h"
-#include "plant/names.h"
 #include "web/api/json_text.h"
+#include "web/api/names.h"
 #include "web/http/error.h"
 
 namespace fabric::api {
 namespace {
-
-ProcessId process_named(const Plant& plant, const std::string& name) {
-  const auto found = plant.process_ids.find(name);
-  if (found == plant.process_ids.end())
-    throw NotInPlant(unknown_name("process", name, plant.process_ids), 404);
-  return found->second;
-}
 
 void pass_on(const ProcessView& process, const Relay& relay, ProcessId to, const web::Request& request,
              const web::Reply& reply) {

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "web/api/gateways.h"
 #include "web/api/json_text.h"
+#include "web/api/link_rows.h"
 #include "web/api/words.h"
 
 namespace fabric::api {
@@ -46,14 +48,85 @@ class Exposition {
   std::string text_;
 };
 
+void write_links(Exposition& out, const std::vector<LinkRow>& rows) {
+  const auto each = [&](std::string name, auto value) {
+    out.begin(std::move(name), "gauge");
+    for (const LinkRow& row : rows)
+      out.sample(value(row),
+                 fmt::format(",link=\"{}\",from={},to={}", row.link, quote(row.from), quote(row.to)));
+  };
+  each("link_delay_ns", [](const LinkRow& row) { return row.delay.count(); });
+  each("link_jitter_ns", [](const LinkRow& row) { return row.jitter.count(); });
+  each("link_loss_ppm", [](const LinkRow& row) { return row.figures.loss_ppm; });
+  each("link_burst_ns", [](const LinkRow& row) { return row.figures.burst.count(); });
+  each("link_full_at_bits_per_s", [](const LinkRow& row) { return row.figures.rate; });
+}
+
+void write_gateways(Exposition& out, const StatusSnapshot& status) {
+  using pb::GatewayReport;
+  std::vector<GatewayReport> reports;
+  for (const GatewayPlace& gateway : status.plant().gateways)
+    reports.push_back(diagnosis::gateway_status(status, gateway));
+  const auto each = [&](std::string_view name, auto value) {
+    out.begin(fmt::format("gateway_{}", name), "untyped");
+    for (const GatewayReport& report : reports)
+      out.sample(std::invoke(value, report), ",gateway=" + quote(report.name()));
+  };
+  out.begin("gateway_status", "gauge");
+  for (const GatewayReport& report : reports)
+    out.sample(1, fmt::format(",gateway={},status=\"{}\"", quote(report.name()),
+                              diagnosis::kGatewayWords[report.status()]));
+  out.begin("gateway_trouble", "gauge");
+  for (const GatewayReport& report : reports) {
+    if (!report.reason().empty())
+      out.sample(1, fmt::format(",gateway={},reason={}", quote(report.name()), quote(report.reason())));
+  }
+  // What is not known has no sample, since zero would be a good figure.
+  std::erase_if(reports, [](const GatewayReport& report) { return report.status() == GatewayReport::STALE; });
+  for (const auto& [name, count] : kGatewayCounts) each(name, count);
+  std::erase_if(reports, std::not_fn(&GatewayReport::has_round_trip_us));
+  each("round_trip_ns",
+       [](const GatewayReport& report) { return std::uint64_t{1000} * report.round_trip_us(); });
+  each("loss_ppm", &GatewayReport::loss_ppm);
+}
+
+// The machine may have taken up a later edition, with things that this one cannot name.
+void write_each(Exposition& out, const Plant& plant, const Counts& counts) {
+  for (const auto& [name, flows] : counts.flows) {
+    out.begin(fmt::format("source_{}", name), "untyped");
+    for (const auto& [id, count] : flows) {
+      if (plant.has_flow(id))
+        out.sample(count, fmt::format(",source={},level=\"{}\"", quote(plant.source_of(id).name),
+                                      plant.flows[id].level));
+    }
+  }
+  for (const auto& [name, destinations] : counts.destinations) {
+    out.begin(fmt::format("destination_{}", name), "untyped");
+    for (const auto& [id, count] : destinations) {
+      if (id < plant.destinations.size())
+        out.sample(count, ",destination=" + quote(plant.destinations[id].name));
+    }
+  }
+}
+
+// It names only what is in trouble. A line for every destination would hold up the thread that serves takes.
 void write_status(Exposition& out, const Plant& plant, ProcessId self, const StatusSnapshot& status) {
   std::array<std::uint64_t, std::size(kLivenessWords)> by_status{};
   std::array<std::uint64_t, std::size(kProtectionWords)> by_protection{};
   std::uint64_t lost_frames = 0;
+  out.begin("source_in_trouble", "gauge");
+  for (const SourceId id : present(plant.sources)) {
+    if (const Presence presence = status.source(id); presence != Presence::present)
+      out.sample(1, fmt::format(",source={},status=\"{}\"", quote(plant.sources[id].name), word(presence)));
+  }
+  out.begin("destination_in_trouble", "gauge");
   for (const DestinationId id : present(plant.destinations)) {
     const DestinationStatus destination = status.destination(id);
     ++by_status[static_cast<std::size_t>(destination.status)];
     lost_frames += destination.lost_frames;
+    if (destination.status != Liveness::live && destination.status != Liveness::idle)
+      out.sample(1, fmt::format(",destination={},status=\"{}\"", quote(plant.destinations[id].name),
+                                word(destination.status)));
     if (destination.status == Liveness::live)
       ++by_protection[static_cast<std::size_t>(destination.protection)];
   }
@@ -70,23 +143,34 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
   out.gauge("status_leader", status.process(self).leader ? 1 : 0);
   out.gauge("status_confirmed", status.confirmed() ? 1 : 0);
   out.gauge("status_revision", status.revision());
+  write_gateways(out, status);
+  write_links(out, link_rows(plant, status.contents().measured));
 }
 
 }  // namespace
 
 Counts gather_counts(const ProcessView& process, LocalTime now) {
   Counts counts;
-  process.count(now, [&](std::string_view name, std::uint64_t count) { counts[std::string(name)] += count; });
+  process.count(
+      now, [&](std::string_view name, std::uint64_t count) { counts.totals[std::string(name)] += count; });
+  const auto into = [](Counts::ById& table) {
+    return [&table](std::string_view name, std::uint32_t id, std::uint64_t count) {
+      table[name].emplace_back(id, count);
+    };
+  };
+  if (process.count_flows) process.count_flows(into(counts.flows));
+  if (process.count_destinations) process.count_destinations(into(counts.destinations));
   return counts;
 }
 
 web::Response write_metrics(const Plant& plant, ProcessId self, const Counts& counts,
                             const StatusSnapshot* status) {
   Exposition out(plant.processes[self]);
-  for (const auto& [name, count] : counts) {
+  for (const auto& [name, count] : counts.totals) {
     out.begin(name, "untyped");  // a sink is given both running totals and present levels
     out.sample(count);
   }
+  write_each(out, plant, counts);
   if (status != nullptr) write_status(out, plant, self, *status);
   return out.finish();
 }

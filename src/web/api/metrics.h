@@ -8,7 +8,12 @@
 
 namespace fabric::api {
 
-using Counts = std::map<std::string, std::uint64_t>;
+struct Counts {
+  using ById = std::map<std::string_view, std::vector<std::pair<std::uint32_t, std::uint64_t>>>;
+
+  std::map<std::string, std::uint64_t> totals;
+  ById flows, destinations;
+};
 
 // On the machine's thread. Counts of one name are summed.
 Counts gather_counts(const ProcessView& process, LocalTime now);

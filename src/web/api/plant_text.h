@@ -8,6 +8,7 @@
 namespace fabric::api {
 
 inline constexpr const char* kPlantFilePath = "/api/v1/admin/plant";
+inline constexpr const char* kLinkOffsetsPath = "/api/v1/admin/plant/link-offsets";
 inline constexpr const char* kLineagePath = "/api/v1/admin/plant/lineage";
 
 // The files that it names, as the member "files".

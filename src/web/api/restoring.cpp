@@ -129,8 +129,10 @@ class Restoring {
 
  private:
   static std::optional<FlowId> first_of(const std::set<FlowId>& flows, const Route& route) {
-    const auto found = std::ranges::find_if(route, [&](FlowId flow) { return flows.contains(flow); });
-    return found == route.end() ? std::nullopt : std::optional(*found);
+    for (const FlowId flow : whole_flows(route)) {
+      if (flows.contains(flow)) return flow;
+    }
+    return std::nullopt;
   }
 
   SettingName input_of(FlowId flow) const {
@@ -166,7 +168,7 @@ class Restoring {
     for (const Level& level : destination.levels)
       kept_.emplace(plant_.processes[destination.node].name,
                     setting_key::receiver(destination.name, level.name));
-    for (const FlowId flow : held_.routes[id]) keep_stream(flow);
+    for (const FlowId flow : held_.routes[id]) keep_stream(whole_flow(flow));
   }
 
   const Plant& plant_;
@@ -251,7 +253,7 @@ std::vector<std::string> warn_of_sources(const Plant& plant, const StatusSnapsho
     for (std::size_t level = 0; level < after[id].size(); ++level) {
       const FlowId flow = after[id][level];
       if (!is_flow(flow) || flow == before[id][level]) continue;
-      if (std::string trouble = trouble_with(plant, status, flow); !trouble.empty())
+      if (std::string trouble = trouble_with(plant, status, whole_flow(flow)); !trouble.empty())
         destinations[std::move(trouble)].insert(plant.destinations[id].name);
     }
   }

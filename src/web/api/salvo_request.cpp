@@ -7,9 +7,11 @@
 #include <regex>
 
 #include "control/digest.h"
+#include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/level_names.h"
 #include "registry/state/content.h"
+#include "routing/requests.h"
 #include "web/api/field.h"
 #include "web/api/fingerprint.h"
 #include "web/api/json_text.h"
@@ -129,6 +131,8 @@ class Resolver {
     if (given.is_null()) return {};
     std::string_view name = given.get_string();
     auto source = names_.sources().find(name);
+    const std::optional<ChannelRange> channels = source ? std::nullopt : strip_channels(name);
+    if (channels) source = names_.sources().find(name);
     const std::size_t colon = name.rfind(':');
     const auto is_exact = [&](std::string_view text) {
       return names_.plant().source_ids.contains(std::string(text));
@@ -141,8 +145,11 @@ class Resolver {
       name = without_colons(names_.plant(), name.substr(0, colon));
       source = names_.sources().find(name);
     }
+    if (!source && name.find('@') != std::string_view::npos)
+      return names_.sources().unknown(name, false) + R"(; channels are written "@3" or "@3-4", from 1 to 64)";
     if (!source) return unknown(names_.sources(), name);
     flow = names_level ? flow_on_level(names_.plant(), *source, level) : names_.flow_for(*source, level);
+    flow = with_channels(flow, channels);
     return flow == kNoFlow ? fmt::format("\"{}\" sends no {}", name, level) : "";
   }
 
@@ -192,8 +199,7 @@ SalvoRequest read_members(const json::value& root, const Names& names,
     if (std::ranges::count(keys, std::string_view(key)) == 0) unknown_key(key, keys);
     read_member(key, value, names, request);
   }
-  if (request.id.empty())
-    throw BadRequest("\"id\" is missing; choose a new one for each salvo, and keep it for a resend");
+  if (request.id.empty()) request.id = routing::fresh_id("api");
   if (request.frame && request.timecode) throw BadRequest(R"(give "frame" or "timecode", not both)");
   return request;
 }

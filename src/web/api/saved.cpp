@@ -4,11 +4,13 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/input_stream.h"
+#include "routing/requests.h"
 #include "web/api/backup_json.h"
 #include "web/api/field.h"
 #include "web/api/front.h"
 #include "web/api/known.h"
 #include "web/api/operations_json.h"
+#include "web/api/timing.h"
 #include "web/api/words.h"
 #include "web/http/error.h"
 
@@ -19,8 +21,7 @@ constexpr std::string_view kSaveKeys[] = {"id", "routes", "current", "descriptio
 constexpr std::string_view kFireKeys[] = {"id",    "frame",   "timecode", "require",
                                           "force", "dry_run", "override", "revision"};
 
-constexpr Nanos kLookAtTakes = 2ms;
-constexpr Nanos kLongestHold = 300ms;
+using Place = routing::SaveOrder::Place;
 
 std::string name_in(const Call& call) {
   return checked_id(call.arguments.at("name"), "a saved salvo's name");
@@ -45,8 +46,8 @@ std::set<SpareRoute> spares_in(const Plant& plant, const std::vector<RouteReques
   for (const RouteRequest& route : routes) {
     for (std::size_t level = 0; level < route.flows.size(); ++level) {
       const FlowId flow = route.flows[level];
-      if (flow < plant.flows.size() && plant.is_open_spare(flow))
-        spares.emplace(flow, route.destination, level);
+      if (plant.has_flow(flow) && plant.is_open_spare(flow))
+        spares.emplace(whole_flow(flow), route.destination, level);
     }
   }
   return spares;
@@ -103,7 +104,7 @@ std::vector<DestinationId> chosen_destinations(const boost::json::value& current
   return present(names.plant().destinations);
 }
 
-void read_and_save(const Front& front, SaveOrder::Place place, SalvoRequest request,
+void read_and_save(const Front& front, Place place, SalvoRequest request,
                    std::vector<DestinationId> destinations, const web::Reply& reply) {
   std::get<ask::Save>(request.intent).count = destinations.size();
   std::vector<ProcessId> nodes;
@@ -118,40 +119,40 @@ void read_and_save(const Front& front, SaveOrder::Place place, SalvoRequest requ
         boost::json::serialize(with_lacking_levels_cleared(parse_json(json.close(']').take()), *front.names));
     front.submit_now(std::move(request), reply);
     // This thread is too lowly to hold a take up.
-    front.io.post([saves = front.saves, place](LocalTime) { saves->leave(place); });
+    front.io.post([service = front.service, place](LocalTime) { service.saves().leave(place); });
   };
   front.with_status(
       [front, reply, place, nodes = std::move(nodes), save = std::move(save)](auto status) mutable {
-        front.saves->let_others_pass(place);
+        front.service.saves().let_others_pass(place);
         auto refusal = unless_known(*status, nodes);
         if (!refusal) return front.in_background(std::bind_front(std::move(save), std::move(status)));
         reply(web::Ready{std::move(*refusal)});
-        front.saves->leave(place);
+        front.service.saves().leave(place);
       });
 }
 
 // A save has the takes that came before it, so it waits for those. Later requests wait too, or they would get
 // into it, but it gives way before it keeps them long.
-void save_after_takes(const Front& front, SaveOrder::Place place, const SalvoRequest& request,
+void save_after_takes(const Front& front, Place place, const SalvoRequest& request,
                       const std::vector<DestinationId>& destinations, const web::Reply& reply, Nanos waited,
                       LocalTime now) {
   if (!front.registry.is_switching(destinations)) {
-    if (waited == 0ns) front.saves->let_others_pass(place);
+    if (waited == 0ns) front.service.saves().let_others_pass(place);
     return read_and_save(front, place, request, destinations, reply);
   }
-  if (waited < kLongestHold || !front.saves->holds_up_others(place)) {
-    return front.registry.after(
-        now, kLookAtTakes,
-        std::bind_front(save_after_takes, front, place, request, destinations, reply, waited + kLookAtTakes));
+  if (waited < timing::kLongestSaveHold || !front.service.saves().holds_up_others(place)) {
+    return front.registry.after(now, timing::kLookAtTakes,
+                                std::bind_front(save_after_takes, front, place, request, destinations, reply,
+                                                waited + timing::kLookAtTakes));
   }
   reply(web::Ready{
       http::error_response(503, "an earlier take of these destinations has no answer yet; ask again")});
-  front.saves->leave(place);
+  front.service.saves().leave(place);
 }
 
 void save_current(const Front& front, const SalvoRequest& request,
                   const std::vector<DestinationId>& destinations, const web::Reply& reply) {
-  front.saves->save_in_turn(std::get<ask::Save>(request.intent).name, [=](SaveOrder::Place place) {
+  front.service.saves().save_in_turn(std::get<ask::Save>(request.intent).name, [=](Place place) {
     front.io.post(std::bind_front(save_after_takes, front, place, request, destinations, reply, 0ns));
   });
 }
@@ -180,7 +181,7 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
 
 void erase(const Front& front, const Call& call, const web::Reply& reply) {
   const std::string name = name_in(call);
-  SalvoRequest request{.id = checked_id(call.find("id").value_or("")),
+  SalvoRequest request{.id = checked_id(call.find("id").value_or(routing::fresh_id("api"))),
                        .intent = ask::Erase{name},
                        .fingerprint = digest("delete " + name)};
   read_sender(call.request, request);

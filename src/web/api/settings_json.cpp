@@ -7,13 +7,11 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "web/api/field.h"
+#include "web/api/timing.h"
 #include "web/api/words.h"
 
 namespace fabric::api {
 namespace {
-
-// A setting that was asked for at once is acknowledged a little before its instant.
-constexpr Nanos kAtOnce = 2s;
 
 std::set<SalvoKey> scheduled_salvos(const Plant& plant, const StatusSnapshot& status) {
   const registry::Timelines& timelines = status.contents().timelines;
@@ -91,7 +89,8 @@ JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapsho
                          const std::vector<SettingPtr>& settings) {
   const std::set<SalvoKey> scheduled = scheduled_salvos(plant, status);
   const auto in_force = [&](const pb::Setting::Value& value) {
-    return decode_time(value.time()) <= status.time() + kAtOnce && !scheduled.contains(value.salvo());
+    return decode_time(value.time()) <= status.time() + timing::kSettingAtOnce &&
+           !scheduled.contains(value.salvo());
   };
   json.open('[');
   for (const SettingPtr& setting : settings) {

@@ -4,8 +4,11 @@
 
 #include "base/time/utc.h"
 #include "web/api/json_text.h"
+#include "web/api/link_rows.h"
+#include "web/api/offsets_json.h"
 #include "web/api/operations_json.h"
 #include "web/api/patterns.h"
+#include "web/api/salvo_json.h"
 #include "web/api/words.h"
 #include "web/http/error.h"
 
@@ -14,7 +17,8 @@ namespace {
 
 constexpr std::string_view kProcessWords[] = {"alive", "stale"};
 constexpr std::size_t kMaxPatterns = 64;
-constexpr std::size_t kUsualRowBytes = 320;
+constexpr std::size_t kRowsForAFetch = 40;  // fetched in order, in the time of one that misses the caches
+constexpr std::size_t kUsualRowBytes = 340;
 
 // Keeps the rows that match every parameter given. A parameter is a list of shell patterns, any of which will
 // do.
@@ -41,6 +45,26 @@ class Filter {
            (status_.empty() || std::ranges::count(status_, status) > 0);
   }
 
+  // Those that it may keep. A panel that asks for one name or node should not pay for the whole plant.
+  std::vector<SourceId> sources(const Names& names) const {
+    return name_.empty() ? present(names.plant().sources) : names.sources().candidates(name_);
+  }
+
+  std::vector<DestinationId> destinations(const Names& names) const {
+    std::vector<DestinationId> ids;
+    if (!name_.empty()) {
+      ids = names.destinations().candidates(name_);
+      std::erase_if(
+          ids, [&](DestinationId id) { return !matches_any(name_, names.plant().destinations[id].name); });
+      return ids;
+    }
+    for (const Process& node : names.plant().processes) {
+      if (keeps(node)) ids.insert(ids.end(), node.destinations.begin(), node.destinations.end());
+    }
+    std::ranges::sort(ids);
+    return ids;
+  }
+
  private:
   static Patterns patterns(const Call& call, std::string_view parameter) {
     Patterns list;
@@ -64,10 +88,12 @@ void prefetch_rows(const Names& names, const StatusSnapshot& status, Destination
   prefetch(fields.data(), fields.size());
 }
 
-}  // namespace
+// People count from 1, and the wire from 0.
+void write_panel_number(JsonText& json, std::uint32_t number) {
+  if (number != registry::kUnnumbered) json.key("number").number(number + 1);
+}
 
-void write_destination(JsonText& json, const Names& names, DestinationId id,
-                       const DestinationStatus& status) {
+void open_destination(JsonText& json, const Names& names, DestinationId id, const DestinationStatus& status) {
   const Destination& destination = names.plant().destinations[id];
   json.open('{').raw(names.destination_fields(id));
   const std::string_view whole =
@@ -81,10 +107,33 @@ void write_destination(JsonText& json, const Names& names, DestinationId id,
   json.joined(R"("status":")", word(status.status), R"(","alignment":")", word(status.alignment),
               R"(","protection":")", word(status.protection), "\"");
   if (!status.reason.empty()) json.key("reason").text(status.reason);
+  if (status.alignment == Alignment::bounded) json.key("within_us").number(status.within_us);
   if (status.lost_frames > 0) json.key("lost_frames").number(status.lost_frames);
+  if (const auto [red, blue] = status.loss_spells; red + blue > 0)
+    json.key("loss_spells").open('{').key("red").number(int{red}).key("blue").number(int{blue}).close('}');
   if (!status.alarm.empty()) json.key("alarm").text(status.alarm);
   if (!status.overbooked.empty()) json.key("overbooked").text(status.overbooked);
+  write_panel_number(json, status.number);
   if (status.lock != nullptr) write_lock(json.key("lock").open('{'), *status.lock).close('}');
+}
+
+// Needs take a path's walk for each flow, which is many times the cost of a row. So a list has them on
+// request.
+void write_timed_destination(JsonText& json, const Names& names, DestinationId id,
+                             const DestinationStatus& row, PlantTime time,
+                             std::optional<OffsetNeeds>& needs) {
+  const Destination& destination = names.plant().destinations[id];
+  open_destination(json, names, id, row);
+  write_offset(json, destination, time);
+  if (needs) write_offset_need(json, names.plant(), destination, row.wanted, *needs);
+  json.close('}');
+}
+
+}  // namespace
+
+void write_destination(JsonText& json, const Names& names, DestinationId id,
+                       const DestinationStatus& status) {
+  open_destination(json, names, id, status);
   json.close('}');
 }
 
@@ -123,7 +172,14 @@ void write_source(JsonText& json, const Names& names, SourceId id, const StatusS
   const Plant& plant = names.plant();
   json.open('{').raw(names.source_fields(id)).key("levels").open('[');
   for (const FlowId flow : plant.sources[id].flows) json.plain(plant.flows[flow].level);
-  json.close(']').key("status").plain(word(status.source(id))).close('}');
+  json.close(']').key("status").plain(word(status.source(id)));
+  if (const auto& numbers = status.contents().numbers)
+    write_panel_number(json, numbers->sources.number_of(id));
+  if (const Lamps lamps = lamps_of(*status.contents().lamps, id); lamps != Lamps{}) {
+    json.key("tally").plain(word(lamps.together()));
+    if (lamps.remembered) json.key("tally_remembered").flag(true);
+  }
+  json.close('}');
 }
 
 void write_process(JsonText& json, const Plant& plant, ProcessId id, const StatusSnapshot& status) {
@@ -164,7 +220,12 @@ JsonText& write_levels(JsonText& json, const Names& names, const Destination& de
   for (std::size_t i = 0; i < destination.levels.size(); ++i) {
     const std::string& level = destination.levels[i].name;
     json.key(level);
-    i < flows.size() && flows[i] != kNoFlow ? json.raw(names.quoted_flow(flows[i], level)) : json.null();
+    if (i >= flows.size() || flows[i] == kNoFlow) {
+      json.null();
+    } else {
+      channels_of(flows[i]) ? json.text(names.routed_name(flows[i], level))
+                            : json.raw(names.quoted_flow(flows[i], level));
+    }
   }
   return json;
 }
@@ -187,24 +248,22 @@ StatusView plant_view(const Call&, const Names& names) {
 }
 
 StatusView destinations_view(const Call& call, const Names& names) {
-  return [&names, filter = Filter(call, kLivenessWords)](const StatusSnapshot& status) {
+  return [&names, filter = Filter(call, kLivenessWords),
+          with_needs = read_query_flag(call, "needs")](const StatusSnapshot& status) {
     const Plant& plant = names.plant();
-    // A panel that asks for one node should not pay for the whole plant.
-    std::vector<DestinationId> ids;
-    for (const Process& node : plant.processes) {
-      if (filter.keeps(node)) ids.insert(ids.end(), node.destinations.begin(), node.destinations.end());
-    }
-    std::ranges::sort(ids);
+    std::optional<OffsetNeeds> needs;
+    if (with_needs) needs.emplace(plant, status.contents().measured, status.contents().stalls);
+    const std::vector<DestinationId> ids = filter.destinations(names);
     JsonText json;
     json.reserve(kUsualRowBytes * ids.size());
-    names.prefetch_routes();
+    if (ids.size() > plant.sources.size() / kRowsForAFetch) names.prefetch_routes();
     json.open('[');
     for (const DestinationId id : ids) {
       prefetch_rows(names, status, id);
       const Destination& destination = plant.destinations[id];
       const DestinationStatus row = status.destination(id);
       if (filter.keeps(destination.name, plant.processes[destination.node], word(row.status))) {
-        write_destination(json, names, id, row);
+        write_timed_destination(json, names, id, row, status.time(), needs);
       }
     }
     for (const ThirdParty& row : status.third_parties()) {
@@ -221,7 +280,9 @@ StatusView destination_view(const Call& call, const Names& names) {
   return [&names, name, id](const StatusSnapshot& status) {
     JsonText json;
     if (id) {
-      write_destination(json, names, *id, status.destination(*id));
+      std::optional<OffsetNeeds> needs(std::in_place, names.plant(), status.contents().measured,
+                                       status.contents().stalls);
+      write_timed_destination(json, names, *id, status.destination(*id), status.time(), needs);
       return finish(json, status);
     }
     const std::vector<ThirdParty> rows = status.third_parties();
@@ -238,11 +299,36 @@ StatusView sources_view(const Call& call, const Names& names) {
     const Plant& plant = names.plant();
     JsonText json;
     json.open('[');
-    for (const SourceId id : present(plant.sources)) {
+    for (const SourceId id : filter.sources(names)) {
       const Source& source = plant.sources[id];
       const std::string_view presence = word(status.source(id));
       if (!filter.keeps(source.name, plant.processes[source.node], presence)) continue;
       write_source(json, names, id, status);
+    }
+    return finish(json.close(']'), status);
+  };
+}
+
+StatusView links_view(const Call& /*call*/, const Names& names) {
+  return [&plant = names.plant()](const StatusSnapshot& status) {
+    const auto ms = [](Nanos time) { return fmt::format("{}", static_cast<double>(time / 1us) / 1e3); };
+    JsonText json;
+    json.open('[');
+    for (const LinkRow& row : link_rows(plant, status.contents().measured)) {
+      json.open('{')
+          .key("link")
+          .raw(std::to_string(row.link))
+          .key("from")
+          .text(row.from)
+          .key("to")
+          .text(row.to);
+      json.key("delay_ms").raw(ms(row.delay)).key("jitter_ms").raw(ms(row.jitter));
+      json.key("loss")
+          .raw(fmt::format("{:g}", row.figures.loss()))
+          .key("burst_ms")
+          .raw(ms(row.figures.burst));
+      if (row.figures.rate > 0) json.key("full_at_bits_per_s").raw(std::to_string(row.figures.rate));
+      json.close('}');
     }
     return finish(json.close(']'), status);
   };

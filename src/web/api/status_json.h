@@ -35,5 +35,6 @@ StatusView destinations_view(const Call& call, const Names& names);
 StatusView destination_view(const Call& call, const Names& names);
 StatusView sources_view(const Call& call, const Names& names);
 StatusView nodes_view(const Call& call, const Names& names);
+StatusView links_view(const Call& call, const Names& names);
 
 }  // namespace fabric::api

@@ -2,6 +2,7 @@
 
 #include "web/api/field.h"
 #include "web/api/front.h"
+#include "web/api/offsets_json.h"
 #include "web/api/words.h"
 
 namespace fabric::api {
@@ -16,11 +17,18 @@ void write_finding(JsonText& json, const diagnosis::Finding& finding) {
 }
 
 web::Response write_why(std::string_view destination, const diagnosis::Explanation& why,
-                        const StatusSnapshot& status, std::optional<PlantTime> at) {
+                        const StatusSnapshot& status, std::optional<PlantTime> at,
+                        std::optional<DestinationId> id = {}) {
   JsonText json;
   json.open('{').key("destination").text(destination);
   json.key("time").plain(time_text(at.value_or(status.time())));
   json.key("status").plain(why.status ? word(*why.status) : "unknown").key("summary").text(why.summary);
+  if (id) write_offset(json, status.plant().destinations[*id], at.value_or(status.time()));
+  if (id && !at) {
+    OffsetNeeds needs(status.plant(), status.contents().measured, status.contents().stalls);
+    write_offset_need(json, status.plant(), status.plant().destinations[*id], status.destination(*id).wanted,
+                      needs);
+  }
   json.key("findings").open('[');
   for (const diagnosis::Finding& finding : why.findings) write_finding(json, finding);
   json.close(']').key("events").open('[');
@@ -56,7 +64,8 @@ void why(const Front& front, const Call& call, const web::Reply& reply) {
     reply([names = front.names, status, annals, destination, at] {
       const Plant& plant = names->plant();
       return write_why(plant.destinations[destination].name,
-                       diagnosis::explain(plant, *status, *annals, destination, at), *status, at);
+                       diagnosis::explain(plant, *status, *annals, destination, at), *status, at,
+                       destination);
     });
   });
 }

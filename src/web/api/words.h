@@ -11,7 +11,7 @@ namespace fabric::api {
 inline constexpr std::string_view kRoleWords[] = {"registry", "router", "node"};
 inline constexpr std::string_view kLivenessWords[] = {"live", "pending",    "marked",   "stale",
                                                       "idle", "unverified", "degraded", "failed"};
-inline constexpr std::string_view kAlignmentWords[] = {"none", "proven", "assumed"};
+inline constexpr std::string_view kAlignmentWords[] = {"none", "proven", "assumed", "bounded"};
 inline constexpr std::string_view kProtectionWords[] = {"none", "single", "both"};
 inline constexpr std::string_view kPresenceWords[] = {"present", "absent", "unknown"};
 inline constexpr std::string_view kOutcomeWords[] = {"accepted", "rejected", "unknown", "not_found"};
@@ -22,9 +22,11 @@ inline constexpr std::string_view kVerbWords[] = {"take",   "fire",  "undo",    
 inline constexpr std::string_view kProgressWords[] = {"waiting",  "cut",       "missed",   "unconfirmed",
                                                       "rejected", "cancelled", "failed",   "done",
                                                       "relayed",  "replaced",  "reverted", "resumed"};
+inline constexpr std::string_view kLampWords[] = {"off", "red", "green", "amber"};
 inline constexpr std::string_view kDrainWords[] = {"none", "draining", "drained"};
 
 constexpr std::string_view word(Drain value) { return kDrainWords[static_cast<int>(value)]; }
+constexpr std::string_view word(LampColour value) { return kLampWords[static_cast<int>(value)]; }
 constexpr std::string_view word(Verb value) { return kVerbWords[static_cast<int>(value)]; }
 constexpr std::string_view word(Progress value) { return kProgressWords[static_cast<int>(value)]; }
 constexpr std::string_view word(Role value) { return kRoleWords[static_cast<int>(value)]; }

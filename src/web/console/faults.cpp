@@ -7,13 +7,13 @@
 #include "web/api/json_text.h"
 #include "web/console/crash.h"
 #include "web/console/endpoints.h"
+#include "web/console/timing.h"
 #include "web/http/error.h"
 
 namespace fabric::console {
 namespace {
 
 constexpr Nanos kClockStep = 1ms;
-constexpr auto kTimeToInject = 1s;
 
 web::Ready under_way() {
   api::JsonText json;
@@ -28,11 +28,12 @@ void inject(const Site& site, Peers& peers, Fault fault, const web::Reply& reply
   for (ProcessId id = 0; id < site.plant.processes.size(); ++id) {
     questions.push_back({id, {"POST", "/debug/faults", body}});
   }
-  peers.ask(
-      std::move(questions), kTimeToInject, [reply, target = fault.targets[0]](const Peers::Answers& answers) {
-        reply(answers[target] ? under_way()
-                              : web::Ready{http::error_response(502, "the process did not take the fault")});
-      });
+  peers.ask(std::move(questions), timing::kTimeToInject,
+            [reply, target = fault.targets[0]](const Peers::Answers& answers) {
+              reply(answers[target]
+                        ? under_way()
+                        : web::Ready{http::error_response(502, "the process did not take the fault")});
+            });
 }
 
 }  // namespace

@@ -76,17 +76,32 @@ void write_peaks(JsonText& json, const Format& format, Bytes samples) {
   json.close(']');
 }
 
-// Describes the slot in `json`, and returns its picture.
-std::string read_slot(JsonText& json, const Destination& destination, Bytes slot) {
+SlotLevel level_at(Bytes slot, std::size_t level) {
+  return record_at<SlotLevel>(slot, sizeof(SlotHeader) + level * sizeof(SlotLevel));
+}
+
+// Describes the slot in `json`, and returns its picture. None if a slot that it shares has been overwritten.
+std::optional<std::string> read_slot(JsonText& json, const Destination& destination, Bytes ring, Bytes slot,
+                                     bool coded) {
   std::string picture;
   json.key("frame").number(record_at<SlotHeader>(slot, 0).frame).key("levels").open('[');
   for (std::size_t i = 0; i < destination.levels.size(); ++i) {
     const Format& format = destination.levels[i].format;
-    const auto level = record_at<SlotLevel>(slot, sizeof(SlotHeader) + i * sizeof(SlotLevel));
-    const Bytes bytes = part(slot, level.offset, level.size);
+    const SlotLevel level = level_at(slot, i);
+    const std::uint64_t shared_at = level.offset % kSharedLevel * kSlotUnit;
+    const Bytes holder = level.offset < kSharedLevel ? slot : part(ring, shared_at, ring.size() - shared_at);
+    const std::uint64_t sequence = word_at(holder, 0);
+    if (sequence == 0 || record_at<SlotHeader>(holder, 0).frame != record_at<SlotHeader>(slot, 0).frame)
+      return std::nullopt;
+    const Bytes bytes = part(holder, level_at(holder, i).offset, level.size);
     json.open('{').key("source").number(level.source == kNoSource ? -1 : std::int64_t{level.source});
     json.key("mark").text(describe(std::min(Mark{level.mark}, kLastMark)));
-    if (format.essence == Essence::video) picture = shrink(json, format, bytes);
+    if (format.compressed()) {
+      json.key("codec").text(bytes.empty() ? "" : names_of(format.codec).title);
+      if (coded && format.codec == Codec::h264) picture.assign(bytes.begin(), bytes.end());
+    } else if (format.essence == Essence::video) {
+      picture = shrink(json, format, bytes);
+    }
     if (format.essence == Essence::audio) write_peaks(json, format, bytes);
     if (format.essence == Essence::data) {
       json.key("data").open('[');
@@ -94,6 +109,8 @@ std::string read_slot(JsonText& json, const Destination& destination, Bytes slot
       json.close(']');
     }
     json.close('}');
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (word_at(holder, 0) != sequence) return std::nullopt;
   }
   json.close(']');
   return picture;
@@ -101,7 +118,7 @@ std::string read_slot(JsonText& json, const Destination& destination, Bytes slot
 
 }  // namespace
 
-std::string glimpse(const Plant& plant, DestinationId destination, Bytes ring) {
+std::string glimpse(const Plant& plant, DestinationId destination, Bytes ring, bool coded) {
   if (word_at(ring, 0) != kRingMagic) return {};
   const auto header = record_at<RingHeader>(ring, 0);
   const auto entry_at = [&](std::size_t at) {
@@ -118,14 +135,14 @@ std::string glimpse(const Plant& plant, DestinationId destination, Bytes ring) {
 
   JsonText json;
   json.open('{').key("destination").number(destination);
-  const std::string picture = read_slot(json, plant.destinations[destination], slot);
+  const auto picture = read_slot(json, plant.destinations[destination], ring, slot, coded);
   std::atomic_thread_fence(std::memory_order_acquire);
-  if (word_at(slot, 0) != head) return {};
+  if (!picture || word_at(slot, 0) != head) return {};
 
   const std::string description = json.close('}').finish().body;
   std::array<std::uint8_t, 8> sizes{};
-  boost::endian::store_big_u64(sizes.data(), description.size() << 32 | picture.size());
-  return std::string(sizes.begin(), sizes.end()) + description + picture;
+  boost::endian::store_big_u64(sizes.data(), description.size() << 32 | picture->size());
+  return std::string(sizes.begin(), sizes.end()) + description + *picture;
 }
 
 }  // namespace fabric::console

@@ -2,15 +2,13 @@
 #include "mesh/station.h"
 #include "web/api/json_text.h"
 #include "web/console/endpoints.h"
+#include "web/console/timing.h"
 
 namespace fabric::console {
 namespace {
 
 using api::JsonText;
 using Steady = std::chrono::steady_clock;
-
-constexpr auto kTimeToAnswer = 700ms;
-constexpr auto kSharedFor = 400ms;  // so that many consoles cost the plant little more than one
 
 struct Vitals {
   LocalTime now;
@@ -51,13 +49,13 @@ class Survey {
   void show(const web::Reply& reply) {
     waiting_.push_back(reply);
     if (waiting_.size() > 1) return;
-    if (!answers_.empty() && Steady::now() - began_ < kSharedFor) return answer();
+    if (!answers_.empty() && Steady::now() - began_ < timing::kSharedFor) return answer();
     began_ = Steady::now();
     Peers::Questions questions;
     for (ProcessId id = 0; id < site_.plant.processes.size(); ++id) {
       questions.push_back({id, {"GET", "/console/vitals"}});
     }
-    peers_.ask(std::move(questions), kTimeToAnswer, [this](Peers::Answers answers) {
+    peers_.ask(std::move(questions), timing::kTimeToGiveCounts, [this](Peers::Answers answers) {
       answers_ = std::move(answers);
       answer();
     });

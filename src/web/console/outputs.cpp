@@ -8,6 +8,7 @@
 #include "mesh/station.h"
 #include "web/console/endpoints.h"
 #include "web/console/glimpse.h"
+#include "web/console/timing.h"
 
 namespace fabric::console {
 namespace {
@@ -15,7 +16,6 @@ namespace {
 namespace shared = boost::interprocess;
 
 constexpr std::size_t kMostOutputs = 16;
-constexpr auto kTimeToGlimpse = 500ms;
 
 std::vector<DestinationId> chosen(const api::Call& call, const Plant& plant) {
   return read_ids(call, "destinations", plant.destinations.size(), kMostOutputs);
@@ -46,14 +46,14 @@ Bytes mapped(const Site& site, DestinationId id, std::map<std::string, shared::m
 
 void add_ring(api::Router& router, const Site& site) {
   const auto regions = std::make_shared<std::map<std::string, shared::mapped_region>>();
-  router.add({"GET", "/console/outputs", {"destinations"}},
+  router.add({"GET", "/console/outputs", {"destinations", "coded"}},
              [&site, regions](const api::Call& call, const web::Reply& reply) {
                if (site.station.strain() >= Strain::full)
                  throw api::BadRequest("this node has no CPU time to spare for previews", 503);
                std::string body;
                for (const DestinationId id : chosen(call, site.plant)) {
                  if (site.plant.destinations[id].node != site.self) continue;
-                 body += glimpse(site.plant, id, mapped(site, id, *regions));
+                 body += glimpse(site.plant, id, mapped(site, id, *regions), call.find("coded") == "true");
                }
                reply(records(std::move(body)));
              });
@@ -67,10 +67,11 @@ void add_outputs(api::Router& router, const Site& site, Peers& peers) {
     Peers::Questions questions;
     for (const auto& [node, ids] : by_node) {
       if (site.plant.processes[node].role != Role::node) continue;  // it has no ring
-      questions.push_back(
-          {node, {"GET", fmt::format("/console/outputs?destinations={}", fmt::join(ids, ","))}});
+      questions.push_back({node,
+                           {"GET", fmt::format("/console/outputs?destinations={}&coded={}",
+                                               fmt::join(ids, ","), call.find("coded") == "true")}});
     }
-    peers.ask(std::move(questions), kTimeToGlimpse, [reply](const Peers::Answers& answers) {
+    peers.ask(std::move(questions), timing::kTimeToGlimpse, [reply](const Peers::Answers& answers) {
       std::string body;
       for (const auto& answer : answers) {
         if (answer) body += *answer;
@@ -78,7 +79,7 @@ void add_outputs(api::Router& router, const Site& site, Peers& peers) {
       reply(records(std::move(body)));
     });
   };
-  router.add({"GET", "/console/outputs", {"destinations"}}, gather);
+  router.add({"GET", "/console/outputs", {"destinations", "coded"}}, gather);
 }
 
 }  // namespace fabric::console

@@ -30,13 +30,14 @@ void Editions::offer(std::string record) {
 
 void Editions::adopt(LocalTime now, const std::string& record) { take_up(now, build(record)); }
 
-Editions::Built Editions::build(const std::string& record) const try {
+Editions::Built Editions::build(const std::string& record) try {
   const std::shared_ptr<const Plant> running = latest();
   const std::vector<std::uint64_t> digests = digests_in(record);
   if (digests.size() <= running->edition.digests.size()) return {};  // every replica offers it
   if (!follows(digests, running->edition))
     return {.failure = "this process was started from a plant file that the plant never ran"};
-  const std::shared_ptr<Plant> plant = read_record(record, running->edition.seed);
+  const std::shared_ptr<Plant> plant = drafts_.take(record, running->edition.seed);
+  plant->edition.port_offsets = running->edition.port_offsets;
   if (hooks_.finish) hooks_.finish(*plant);
   if (steps_.prepare) steps_.prepare(*plant);
   return {plant};

@@ -4,7 +4,9 @@
 #include <mutex>
 
 #include "base/io/io.h"
+#include "base/io/lending_mutex.h"
 #include "base/io/web.h"
+#include "web/editions/drafts.h"
 
 namespace boost::asio {
 class io_context;
@@ -20,12 +22,13 @@ struct Hooks {
   std::function<void()> on_removed;        // this process is no longer in the plant
   std::function<void(std::function<void()>)> in_a_while;  // runs it on the machine's thread
   std::function<PlantTime()> last_restart;                // as for Registry::learn_restarts
+  PlantTime last_change = {};  // when the latest edition that this host knew of at its start was made
 
   // For a replica, off its thread: why the processes of `next` could not run, or nothing.
   std::function<std::string(const Plant& running, const Plant& next)> vet;
 };
 
-// All but `latest` run on the machine's thread.
+// All but `latest` and `drafts` run on the machine's thread.
 class Editions {
  public:
   // What a role does with an edition. `prepare` is for slow work, and may throw. `take_up` may not.
@@ -50,6 +53,7 @@ class Editions {
   void once_kept(bool next, Kept done);
 
   std::shared_ptr<const Plant> latest() const;
+  Drafts& drafts() { return drafts_; }
 
  private:
   struct Built {
@@ -57,7 +61,7 @@ class Editions {
     std::string failure;
   };
 
-  Built build(const std::string& record) const;
+  Built build(const std::string& record);
   void take_up(LocalTime now, Built built);
   void keep(std::shared_ptr<const Plant> plant);
   std::string write_unkept();
@@ -67,7 +71,8 @@ class Editions {
   Io& io_;
   Hooks hooks_;
   Steps steps_;
-  mutable std::mutex mutex_;  // for others to read the next
+  Drafts drafts_;
+  mutable LendingMutex mutex_;  // for others to read the next
   std::shared_ptr<const Plant> latest_;
   bool busy_ = false;  // for good, once this process is removed
   std::string last_failure_;

@@ -5,9 +5,11 @@
 #include "clock/assumptions.h"
 #include "control/catalog.h"
 #include "plant/change.h"
+#include "plant/link_offsets.h"
 #include "registry/admission/reach.h"
 #include "registry/diagnosis/change.h"
 #include "registry/diagnosis/doubts.h"
+#include "registry/planning/context.h"
 #include "registry/state/removals.h"
 #include "web/editions/senders.h"
 
@@ -49,46 +51,71 @@ void warn_of_unheard_cues(const Plant& running, const Plant& next, const StatusS
 
 }  // namespace
 
-Proposal propose(const Plant& running, const Situation& now, const PlantText& text, bool force,
-                 const Hooks& hooks) {
-  const pb::Catalog before = make_catalog(running);
-  Proposal proposal{.edition = running.edition.number(), .running_catalog = catalog_digest(before)};
-  const auto next = next_edition(running, first_catalog_digest(running), text, now.status->time());
+std::int64_t room_on_links(registry::Context& context) {
+  if (!context.in_service()) return 0;
+  context.reservations.finish(context.time());
+  return context.reservations.admission().sure_room();
+}
+
+Situation situation(Registry& registry, registry::Context& context,
+                    std::shared_ptr<const StatusSnapshot> status) {
+  Situation now{.status = std::move(status),
+                .links_up = registry.annals().values_at(registry::Topic::link, PlantTime::max()),
+                .catalog = context.state.shared_catalog(),
+                .room = room_on_links(context)};
+  for (ProcessId id = 0; id < now.status->plant().processes.size(); ++id)
+    now.settings.push_back(registry.settings(id));
+  return now;
+}
+
+Proposal propose(const Situation& now, const Plant& next, bool force, const Hooks& hooks) {
+  const Plant& running = now.status->plant();
+  Proposal proposal{.edition = running.edition.number(), .running_catalog = catalog_digest(running)};
+  proposal.made = next.edition.made;
+  for (const DestinationId id : retimed(running, next)) proposal.retimed.push_back(next.destinations[id]);
   const std::uint64_t file = running.edition.digests.back();
-  if (next->edition.digests.back() == file || next->edition.verbatim_digest == file) return proposal;
+  const bool same_file = next.edition.digests.back() == file || next.edition.verbatim_digest == file;
+  if (same_file && proposal.retimed.empty()) return proposal;
 
   ++proposal.edition;
-  proposal.differences = differences(running, *next);
-  proposal.objections = restart_causes(running, *next);
+  proposal.differences = differences(running, next);
+  proposal.objections = restart_causes(running, next);
   if (!proposal.objections.empty()) return proposal;
   const auto object = [&](const std::string& cause) {
     if (!cause.empty()) proposal.objections.push_back(cause);
   };
 
-  for (const std::string& cause : next->edition.objections) object(cause);
-  const pb::Catalog after = make_catalog(*next);
+  if (!same_file) std::ranges::for_each(next.edition.objections, object);
+  std::string change = make_catalog_change(running, next).SerializeAsString();
+  const std::optional<registry::Catalog::Next> after = now.catalog->next(change);
+  if (!after || now.catalog->digest() != proposal.running_catalog) {
+    object("the plant was changed by someone else at the same moment; ask again");
+    return proposal;
+  }
   const registry::Timelines& timelines = now.status->contents().timelines;
   const PlantTime time = now.status->time();
-  registry::InUse use = registry::removals_in_use(before, after, timelines, force);
-  if (use.cause.empty()) use = diagnosis::strays_removed(*now.status, *next, force);
+  registry::InUse use = registry::removals_in_use(*now.catalog, *after, timelines, force);
+  if (use.cause.empty()) use = diagnosis::strays_removed(*now.status, next, force);
   if (use.cause.empty())
-    use = registry::replaced_in_doubt(before, after, timelines, time, time + kTooNearToReplace);
-  if (use.cause.empty()) use = registry::cue_would_split(before, after, now.status->contents().records, time);
-  const diagnosis::Harm harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
+    use =
+        registry::replaced_in_doubt(*now.catalog, after->catalog, timelines, time, time + kTooNearToReplace);
+  if (use.cause.empty())
+    use = registry::cue_would_split(*now.catalog, after->catalog, now.status->contents().records, time);
+  const diagnosis::Harm harm = diagnosis::judge_change(running, next, *now.status, now.links_up, now.room);
   object(use.cause);
-  object(diagnosis::change_touches_unadopted(*now.status, *next, force));
-  object(awaited_by_third_party(running, *next, now.status->third_parties()));
+  object(diagnosis::change_touches_unadopted(*now.status, next, force));
+  object(awaited_by_third_party(running, next, now.status->third_parties()));
   const auto settings_of = [&](ProcessId node) -> const SettingsByKey& { return now.settings[node]; };
-  if (!force) object(removed_sender_on_air(running, *next, settings_of, now.status->time()));
+  if (!force) object(removed_sender_on_air(running, next, settings_of, now.status->time()));
   object(harm.objection);
-  if (hooks.vet) object(hooks.vet(running, *next));
-  if (after.ByteSizeLong() > kMaxCatalogBytes)
+  if (hooks.vet) object(hooks.vet(running, next));
+  if (change.size() > kMaxCatalogBytes)
     object("the plant file and its names are too large for the registry to store");
-  proposal.warnings = warn_of_reach(running, *next);
-  warn_of_unheard_cues(running, *next, *now.status, proposal.warnings);
+  proposal.warnings = warn_of_reach(running, next);
+  warn_of_unheard_cues(running, next, *now.status, proposal.warnings);
   proposal.unprotected = harm.unprotected;
   proposal.settling = use.settling && proposal.objections.size() == 1;
-  if (proposal.objections.empty()) proposal.catalog = after.SerializeAsString();
+  if (proposal.objections.empty()) proposal.catalog = std::move(change);
   return proposal;
 }
 

@@ -1,7 +1,8 @@
 // An edited plant file, judged against the plant as it runs now. Too slow for a replica's own thread.
 #pragma once
 
-#include "registry/evidence/status.h"
+#include "plant/record.h"
+#include "registry/core/registry.h"
 #include "web/editions/editions.h"
 #include "web/editions/summary.h"
 
@@ -12,7 +13,15 @@ struct Situation {
   std::shared_ptr<const StatusSnapshot> status;
   std::vector<std::int64_t> links_up;
   std::vector<SettingsByKey> settings;  // by process
+  std::shared_ptr<const registry::Catalog> catalog;
+  std::int64_t room = 0;  // as for judge_change
 };
+
+std::int64_t room_on_links(registry::Context& context);
+
+// From inside the callback that is given the status.
+Situation situation(Registry& registry, registry::Context& context,
+                    std::shared_ptr<const StatusSnapshot> status);
 
 struct Proposal {
   std::uint32_t edition = 0;  // that the plant would then run
@@ -22,13 +31,14 @@ struct Proposal {
   bool settling = false;              // the only objection will pass in a moment
   std::size_t unprotected = 0;        // destinations that would be left on one plane
 
+  std::vector<Destination> retimed;  // as they would be
+  PlantTime made;
+
   std::uint64_t running_catalog = 0;
-  std::string catalog;  // for the log; empty if the file says nothing new, or is objected to
+  std::string catalog;  // its change, for the log; empty if the file says nothing new, or is objected to
 };
 
-// `force` is as for removals_in_use, and stops IS-05 senders too. Throws PlantError for a mistake in the
-// file.
-Proposal propose(const Plant& running, const Situation& now, const PlantText& text, bool force,
-                 const Hooks& hooks);
+// `force` is as for removals_in_use, and stops IS-05 senders too.
+Proposal propose(const Situation& now, const Plant& next, bool force, const Hooks& hooks);
 
 }  // namespace fabric::editions

@@ -3,9 +3,10 @@
 #pragma once
 
 #include "registry/core/registry.h"
+#include "web/editions/drafts.h"
 
 namespace fabric::editions {
 
-void rejudge_changes(Registry& registry, Io& io, LocalTime now);
+void rejudge_changes(Registry& registry, Io& io, Drafts& drafts, LocalTime now);
 
 }  // namespace fabric::editions

@@ -4,17 +4,16 @@
 
 #include "plant/change.h"
 #include "plant/describe.h"
+#include "web/editions/timing.h"
 #include "web/nmos_node/keys.h"
 
 namespace fabric::editions {
 
 std::string sender_on_air(const Plant& plant, std::span<const FlowId> flows, const SettingsByKey& settings,
                           PlantTime now) {
-  // A sender that was switched off at once is acknowledged a little before its instant.
-  constexpr Nanos kAtOnce = 500ms;
   for (const FlowId flow : flows) {
     if (nmos_node::is_or_will_be_enabled(find_setting(settings, nmos_node::sender_key(plant, flow)),
-                                         now + kAtOnce))
+                                         now + timing::kSenderOffAtOnce))
       return describe_flow(plant, flow) + " is in use: its IS-05 sender is enabled";
   }
   return {};
@@ -48,7 +47,7 @@ std::string awaited_by_third_party(const Plant& running, const Plant& next,
                                    std::span<const ThirdParty> receivers) {
   for (const ThirdParty& receiver : receivers) {
     for (const FlowId flow : receiver.awaited) {
-      if (flow < next.flows.size() && next.flows[flow].removed)
+      if (next.has_flow(flow) && next.flows[flow].removed)
         return fmt::format(R"("{}" is in a scheduled take for "{}")", running.source_of(flow).name,
                            receiver.name);
     }

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "plant/change.h"
+#include "plant/describe.h"
+#include "plant/link_offsets.h"
 
 namespace fabric::editions {
 namespace {
@@ -42,11 +44,20 @@ class Comparison {
   }
 
   void add_retuned_sources() {
+    const std::vector<bool> retuned = footprint(before_, after_).flows;
     for (const SourceId id : present(before_.sources)) {
       const Source& source = after_.sources[id];
-      const auto differs = [&](FlowId flow) { return before_.flows[flow] != after_.flows[flow]; };
+      const auto differs = [&](FlowId flow) { return retuned[flow]; };
       if (!source.removed && std::ranges::any_of(source.flows, differs))
         found_.push_back({"retune", "source", source.name});
+    }
+  }
+
+  void add_retimed_destinations() {
+    for (const DestinationId id : retimed(before_, after_)) {
+      const OffsetChange& change = after_.destinations[id].offset_changes.back();
+      found_.push_back({"retime", "destination", after_.destinations[id].name,
+                        fmt::format("to {} from frame {}", describe_ms(change.after), change.frame.value)});
     }
   }
 
@@ -82,17 +93,21 @@ std::vector<Difference> differences(const Plant& before, const Plant& after) {
   comparison.add_endpoints("source", &Plant::sources);
   comparison.add_retuned_sources();
   comparison.add_endpoints("destination", &Plant::destinations);
+  comparison.add_retimed_destinations();
   return comparison.take();
 }
 
 std::string summarise(const std::vector<Difference>& differences) {
-  std::map<std::pair<std::string_view, std::string_view>, std::vector<std::string_view>> groups;
-  for (const Difference& each : differences) groups[{each.change, each.kind}].push_back(each.name);
+  std::map<std::pair<std::string_view, std::string_view>, std::vector<const Difference*>> groups;
+  for (const Difference& each : differences) groups[{each.change, each.kind}].push_back(&each);
   std::vector<std::string> parts;
   parts.reserve(groups.size());
-  for (const auto& [group, names] : groups) {
-    parts.push_back(names.size() == 1 ? fmt::format("{} {} {}", group.first, group.second, names.front())
-                                      : fmt::format("{} {} {}s", group.first, names.size(), group.second));
+  for (const auto& [group, alike] : groups) {
+    parts.push_back(alike.size() == 1
+                        ? fmt::format("{} {} {}", group.first, group.second, alike.front()->name)
+                        : fmt::format("{} {} {}s", group.first, alike.size(), group.second));
+    if (const Difference& first = *alike.front(); !first.detail.empty())
+      parts.back() += fmt::format("{} {}", alike.size() == 1 ? "" : ", such as " + first.name, first.detail);
   }
   return parts.empty() ? "nothing added or removed" : fmt::to_string(fmt::join(parts, ", "));
 }

@@ -6,9 +6,10 @@
 namespace fabric::editions {
 
 struct Difference {
-  std::string_view change;  // "add", "remove", "replace", "relabel" or "retune"
+  std::string_view change;  // "add", "remove", "replace", "relabel", "retune" or "retime"
   std::string_view kind;    // "router", "node", "link", "source" or "destination"
   std::string name;
+  std::string detail = {};  // of one that is retimed
 };
 
 std::vector<Difference> differences(const Plant& before, const Plant& after);

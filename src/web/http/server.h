@@ -24,9 +24,10 @@ inline constexpr const char* kLargeSalvosPath = "/api/v1/salvos/large";
 struct Limits {
   std::size_t header_bytes = 16 << 10;       // 431 beyond this
   std::size_t body_bytes = 4 << 20;          // 413
+  std::size_t routes_body_bytes = 16 << 20;  // the same for a salvo, which may name every destination
   std::size_t admin_body_bytes = 64 << 20;   // the same under /api/v1/admin/, where a backup is sent
   std::size_t connections = 512;             // from one address: 503
-  std::size_t queued_queries = 256;          // 503
+  std::size_t queued_queries = 1024;         // 503
   std::size_t stream_queue_bytes = 8 << 20;  // a stream further behind than this is disconnected
 
   // From one address, of large bodies on their way in, and as much again of large replies to reads: 503

@@ -21,6 +21,34 @@ Quota::Share Service::find_place(const std::string& client) {
   return made_room ? places_.take_anyway(client, 1) : places_.take(client, 1);
 }
 
+Quota::Share Service::room_for_shared(const std::shared_ptr<const std::string>& body) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(shared_rooms_, [](const auto& each) { return each.second.expired(); });
+  Quota::Share room = shared_rooms_[body.get()].lock();
+  if (!room) shared_rooms_[body.get()] = room = replies_.take("", body->size());
+  return room;
+}
+
+void Service::send_in_turn(const Strand& strand, std::function<void()> send_piece) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Turns> turns = turns_.lock();
+  if (!turns) turns_ = turns = std::make_shared<Turns>();
+  turns->emplace_back(strand, std::move(send_piece));
+  if (turns->size() == 1) give_next_turn(turns);
+}
+
+// With the mutex held. Each piece's connection keeps this service alive.
+// NOLINTBEGIN(misc-no-recursion): each turn is posted
+void Service::give_next_turn(const std::shared_ptr<Turns>& turns) {
+  boost::asio::post(turns->front().first, [this, turns, send_piece = std::move(turns->front().second)] {
+    send_piece();
+    const std::lock_guard lock(mutex_);
+    turns->pop_front();
+    if (!turns->empty()) give_next_turn(turns);
+  });
+}
+// NOLINTEND(misc-no-recursion)
+
 bool Service::admit(const std::shared_ptr<Connection>& connection) {
   const std::lock_guard lock(mutex_);
   if (!stopped_) connections_[connection.get()] = connection;

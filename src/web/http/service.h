@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/strand.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <shared_mutex>
@@ -73,6 +74,12 @@ class Service {
   // At a limit, a connection that is only waiting for its client makes way. Null if all are at work.
   Quota::Share find_place(const std::string& client);
 
+  // A body that several clients are sent takes room once, and from no address. Null if there is none.
+  Quota::Share room_for_shared(const std::shared_ptr<const std::string>& body);
+
+  // Long replies are sent a piece at a time, in turn, so that a take waits behind one piece at most.
+  void send_in_turn(const Strand& strand, std::function<void()> send_piece);
+
   // False if the server has stopped.
   bool admit(const std::shared_ptr<Connection>& connection);
   void forget(const Connection* connection);
@@ -98,6 +105,9 @@ class Service {
   void stop();
 
  private:
+  using Turns = std::deque<std::pair<Strand, std::function<void()>>>;
+
+  void give_next_turn(const std::shared_ptr<Turns>& turns);
   Quota quota_of(std::size_t each) const { return {each, each * limits_.full_clients}; }
 
   const ServerOptions options_;
@@ -118,6 +128,8 @@ class Service {
   std::mutex mutex_;
   bool stopped_ = false;
   std::unordered_map<const Connection*, std::weak_ptr<Connection>> connections_;
+  std::unordered_map<const std::string*, std::weak_ptr<const void>> shared_rooms_;
+  std::weak_ptr<Turns> turns_;                          // the context owns them, as it does each connection
   std::optional<boost::asio::thread_pool> query_pool_;  // started by the first query: most processes get none
   QueryQueue queries_{limits_};
 };

@@ -24,8 +24,9 @@ using beast::http::verb;
 using boost::system::error_code;
 
 constexpr std::size_t kReadBytes = 64 << 10;
-constexpr std::size_t kLargeBytes = 64 << 10;  // a smaller body or reply counts toward no quota
-constexpr char kTlsHandshake = 22;             // the type of a client's first record
+constexpr std::size_t kLargeBytes = 64 << 10;   // a smaller body or reply counts toward no quota
+constexpr std::size_t kPieceBytes = 256 << 10;  // of a long reply: about 0.1 ms to send
+constexpr char kTlsHandshake = 22;              // the type of a client's first record
 constexpr std::size_t kSlowLinkBytesPerSecond = 32 << 10;
 constexpr std::chrono::seconds kLinger{1};
 constexpr std::chrono::seconds kToCatchUp{1};  // for a server that wakes to reach each of its sockets
@@ -62,9 +63,17 @@ bool may_be_huge(const BeastRequest& request) {
   return request.target().starts_with("/api/v1/admin/") || request.target() == kLargeSalvosPath;
 }
 
+std::size_t body_limit_for(const BeastRequest& request, const Limits& limits) {
+  if (may_be_huge(request)) return limits.admin_body_bytes;
+  const std::string_view target = request.target();
+  const bool has_routes = target.starts_with("/api/v1/salvos") || target.starts_with("/api/v1/saved/");
+  return has_routes ? limits.routes_body_bytes : limits.body_bytes;
+}
+
 bool changes_plant(const web::Request& request) {
   return request.method != "GET" && request.method != "OPTIONS" &&
-         (request.target.starts_with("/api/") || request.target.starts_with("/x-nmos/connection/"));
+         (request.target.starts_with("/api/") || request.target.starts_with("/x-nmos/connection/") ||
+          request.target.starts_with("/x-nmos/channelmapping/"));
 }
 
 class Session : public Connection {
@@ -213,7 +222,7 @@ class Session : public Connection {
 
   void on_header(error_code error, std::size_t) {
     const BeastRequest& head = parser_->get();
-    if (!may_be_huge(head)) body_limit_ = limits_.body_bytes;
+    body_limit_ = body_limit_for(head, limits_);
     parser_->body_limit(body_limit_);
     if (!error && parser_->content_length().value_or(0) > body_limit_) error = beast::http::error::body_limit;
     if (!error && head.count(beast::http::field::transfer_encoding) != 0 && !parser_->chunked())
@@ -241,6 +250,13 @@ class Session : public Connection {
 
   bool has_room(Quota& quota, std::size_t bytes) {
     return bytes <= kLargeBytes || (in_transit_ = quota.take(peer_, bytes)) != nullptr;
+  }
+
+  bool has_room_for(const web::Response& response) {
+    if (!response.shared_body) return has_room(service_->replies(), response.body.size());
+    if (response.shared_body->size() > kLargeBytes)
+      in_transit_ = service_->room_for_shared(response.shared_body);
+    return in_transit_ || has_room(service_->replies(), response.shared_body->size());
   }
 
   web::Request request_of(const BeastRequest& head, web::Headers headers) const {
@@ -349,8 +365,7 @@ class Session : public Connection {
     service_->unless_stopped([&](const web::Handler&) { response = build_safely(build); });
     if (!response) return disconnect();
     if (!fits_in_beast(response->headers)) return refuse(500, "a header of the reply would be too long");
-    if (request_.method() == verb::get && !response->on_stream &&
-        !has_room(service_->replies(), response->body.size()))
+    if (request_.method() == verb::get && !response->on_stream && !has_room_for(*response))
       return respond(too_much_in_transit(limits_));
     if (!response->on_stream || head_) return respond(std::move(*response));
     ++turn_;
@@ -377,17 +392,39 @@ class Session : public Connection {
     if (response.status != 204 && response.status != 304) {
       response_.set(beast::http::field::content_type, response.content_type);
       response_.set("x-content-type-options", "nosniff");
-      response_.content_length(response.body.size());
-      if (!head_) response_.body() = std::move(response.body);
+      set_body(std::move(response));
     }
-    set_deadline(time_to_move(request_, response_.body().size()), &Session::disconnect);
-    beast::http::async_write(socket_, response_, then(&Session::on_written));
+    set_deadline(time_to_move(request_, response_.body().size() + unsent_.size()), &Session::disconnect);
+    beast::http::async_write(socket_, response_, then(&Session::send_rest));
   }
 
-  void on_written(error_code error, std::size_t) {
+  void set_body(web::Response response) {
+    const std::string& body = response.shared_body ? *response.shared_body : response.body;
+    response_.content_length(body.size());
+    if (head_) return;
+    if (body.size() <= kPieceBytes) {
+      response_.body() = response.shared_body ? std::string(body) : std::move(response.body);
+      return;
+    }
+    long_body_ = response.shared_body ? response.shared_body
+                                      : std::make_shared<const std::string>(std::move(response.body));
+    unsent_ = *long_body_;
+  }
+
+  void send_rest(error_code error, std::size_t) {
+    if (error || unsent_.empty()) return on_written(error);
+    service_->send_in_turn(strand(), [this, self = shared_from_this()] {
+      const std::string_view piece = unsent_.substr(0, kPieceBytes);
+      unsent_.remove_prefix(piece.size());
+      asio::async_write(socket_, asio::buffer(piece), then(&Session::send_rest));
+    });
+  }
+
+  void on_written(error_code error) {
     std::string().swap(response_.body());
     parser_.reset();
     in_transit_ = nullptr;
+    long_body_ = nullptr;
     if (error) return disconnect();
     if (keep_alive_) return await_request();
     set_deadline(kLinger, &Session::disconnect);
@@ -414,6 +451,8 @@ class Session : public Connection {
   beast::flat_buffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   web::Headers headers_;
+  std::shared_ptr<const std::string> long_body_;
+  std::string_view unsent_;  // of that
   Quota::Share in_transit_;
   BeastRequest request_;
   BeastResponse response_;

@@ -1,6 +1,7 @@
 #include "web/nmos/ids.h"
 
 #include <fmt/core.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <boost/uuid/name_generator_sha1.hpp>
@@ -42,8 +43,18 @@ bool is_uuid(std::string_view text) {
                             });
 }
 
+// RFC 9562. OpenSSL's SHA-1 is several times as quick as Boost's, and a large plant has 300,000 ids.
 std::string name_uuid(std::string_view name) {
-  return to_string(boost::uuids::name_generator_sha1(boost::uuids::ns::url())(name.data(), name.size()));
+  static const EVP_MD* const kSha1 = EVP_MD_fetch(nullptr, "SHA1", nullptr);
+  boost::uuids::uuid id = boost::uuids::ns::url();
+  const std::string text = std::string(id.begin(), id.end()).append(name);
+  std::array<std::uint8_t, EVP_MAX_MD_SIZE> hash{};
+  if (EVP_Digest(text.data(), text.size(), hash.data(), nullptr, kSha1, nullptr) != 1)
+    throw std::runtime_error("OpenSSL offers no SHA-1, which NMOS ids need");
+  hash[6] = (hash[6] & 0x0FU) | 0x50U;
+  hash[8] = (hash[8] & 0x3FU) | 0x80U;
+  std::copy_n(hash.begin(), id.size(), id.begin());
+  return to_string(id);
 }
 
 std::optional<PlantTime> parse_tai(std::string_view text) {

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 #include <boost/url/parse.hpp>
 
+#include "plant/coded.h"
 #include "plant/describe.h"
 #include "plant/sdp.h"
 
@@ -24,18 +25,8 @@ json::object core(std::string_view id, PlantTime version, std::string_view label
           {"tags", json::object{}}};
 }
 
-// It grows with each of them. A cut can be shown after an edition that was made a little later, and must
-// still give a new version.
-PlantTime version_after(PlantTime cut, PlantTime made) {
-  constexpr int kSqueezedBy = 100'000;
-  const PlantTime edge = made + 1ms;
-  return made == PlantTime{} ? cut : std::max({cut, made, edge - (edge - cut) / kSqueezedBy});
-}
-
-// BCP-002-01. A colon would end the group's name.
-void add_group_hint(json::object& resource, std::string group, std::string_view role) {
-  std::ranges::replace(group, ':', '_');
-  resource["tags"].as_object()[kGroupHintTag] = json::array{fmt::format("{}:{}", group, role)};
+void add_group_hint(json::object& resource, const Naming& naming) {
+  resource["tags"].as_object()[kGroupHintTag] = json::array{naming.group_hint()};
 }
 
 // BCP-002-02.
@@ -66,6 +57,9 @@ void add_video(json::object& flow, const Format& format, const Colorimetry& colo
   flow["interlace_mode"] = interlace_mode(format, colour.segmented);
   flow["colorspace"] = colour.colorimetry;
   flow["transfer_characteristic"] = colour.transfer;
+  if (format.compressed()) flow["bit_rate"] = scale_ceil(format.max_bit_rate, 1, 1000);
+  if (format.codec == Codec::h264) return;                             // each frame states its own sampling
+  for (const auto& [name, value] : colour.coding) flow[name] = value;  // BCP-006-01
   json::array& components = flow["components"].emplace_array();
   for (const std::string_view name : {"Y", "Cb", "Cr"}) {
     components.push_back({{"name", name},
@@ -95,6 +89,16 @@ json::object constraint_set(const Format& format) {
   json::array modes{interlace_mode(format, false)};
   if (format.interlaced) modes.emplace_back(interlace_mode(format, true));
   set["urn:x-nmos:cap:format:interlace_mode"].emplace_object()["enum"] = std::move(modes);
+  if (format.compressed()) {
+    only("media_type", json::string(media_type(format)));
+    set["urn:x-nmos:cap:format:bit_rate"].emplace_object()["maximum"] =
+        scale_ceil(format.max_bit_rate, 1, 1000);
+  }
+  if (format.codec == Codec::h264) return set;
+  if (format.codec == Codec::jpeg_xs) {
+    set["urn:x-nmos:cap:transport:packet_transmission_mode"].emplace_object()["enum"] =
+        json::array{"codestream", "slice_sequential", "slice_out_of_order"};
+  }
   only("color_sampling", "YCbCr-4:2:2");
   only("component_depth", format.depth);
   return set;
@@ -109,6 +113,23 @@ std::vector<std::string_view> legs_of(PlaneSet planes) {
 
 }  // namespace
 
+// It grows with each of them. A cut can be shown after an edition that was made a little later, and must
+// still give a new version.
+PlantTime version_after(PlantTime cut, PlantTime made) {
+  constexpr int kSqueezedBy = 100'000;
+  const PlantTime edge = made + 1ms;
+  return made == PlantTime{} ? cut : std::max({cut, made, edge - (edge - cut) / kSqueezedBy});
+}
+
+std::string Naming::label() const { return (std::string(group) += ' ') += level; }
+
+// BCP-002-01. A colon would end the group's name.
+std::string Naming::group_hint() const {
+  std::string hint(group);
+  std::ranges::replace(hint, ':', '_');
+  return (hint += ':') += level;
+}
+
 std::string port_id(ProcessId node, std::string_view interface) {
   return fmt::format("02-00-00-{:02x}-{:02x}-{:02x}", interface == "red" ? 0 : 1, node >> 8U & 0xFFU,
                      node & 0xFFU);
@@ -121,7 +142,13 @@ std::string_view format_urn(Essence essence) {
 
 std::string_view media_type(const Format& format) {
   if (format.essence == Essence::audio) return format.sample_bytes == 2 ? "audio/L16" : "audio/L24";
+  if (format.compressed()) return format.codec == Codec::h264 ? "video/H264" : "video/jxsv";
   return format.essence == Essence::video ? "video/raw" : "video/smpte291";
+}
+
+bool has_sound(const Destination& destination) {
+  return std::ranges::any_of(destination.levels,
+                             [](const Level& level) { return level.format.essence == Essence::audio; });
 }
 
 std::string Resources::id_of(Kind kind, std::string_view name, std::string_view level) const {
@@ -145,6 +172,16 @@ std::string Resources::device_id(ProcessId node) const {
 std::string Resources::receiver_id(ReceiverRef receiver) const {
   const Destination& destination = plant_->destinations[receiver.destination];
   return id_of(Kind::receiver, destination.name, destination.levels[receiver.level].name);
+}
+
+Naming Resources::naming(FlowId flow) const {
+  const Source& source = plant_->source_of(flow);
+  return {source.name, plant_->flows[flow].level, source.label};
+}
+
+Naming Resources::naming(ReceiverRef receiver) const {
+  const Destination& destination = plant_->destinations[receiver.destination];
+  return {destination.name, destination.levels[receiver.level].name, destination.label};
 }
 
 std::string Resources::manifest_href(FlowId flow) const {
@@ -196,27 +233,29 @@ json::object Resources::node(ProcessId node, PlantTime version, bool locked) con
   return resource;
 }
 
-json::object Resources::device(ProcessId node, PlantTime version) const {
+json::object Resources::device(ProcessId node, PlantTime last_audio_cut) const {
   const Process& process = plant_->processes[node];
   json::object resource =
-      core(device_id(node), std::max(version, plant_->edition.made), process.name, process.site);
+      core(device_id(node), version_after(last_audio_cut, plant_->edition.made), process.name, process.site);
   add_asset_tags(resource, *plant_, process);
   add_asset_tag(resource, "function", "Router");
   resource["type"] = "urn:x-nmos:device:generic";
   resource["node_id"] = node_id(node);
   resource["senders"].emplace_array();  // deprecated in favour of device_id
   resource["receivers"].emplace_array();
-  resource["controls"].emplace_array().push_back({{"href", url_of_(node) + "/x-nmos/connection/v1.1/"},
-                                                  {"type", kConnectionControl},
-                                                  {"authorization", false}});
+  const auto control = [&](const char* path, std::string_view type) {
+    return json::object{{"href", url_of_(node) + path}, {"type", type}, {"authorization", false}};
+  };
+  resource["controls"] =
+      json::array{control("/x-nmos/connection/v1.1/", kConnectionControl),
+                  control("/x-nmos/channelmapping/v1.0/", "urn:x-nmos:control:cm-ctrl/v1.0")};
   return resource;
 }
 
 json::object Resources::flow_core(Kind kind, FlowId id, PlantTime version) const {
   const Flow& flow = plant_->flows[id];
-  const Source& source = plant_->source_of(id);
-  json::object resource = core(id_of(kind, id), std::max(version, plant_->edition.made),
-                               source.name + ' ' + flow.level, source.label);
+  json::object resource = core(id_of(kind, id), std::max(version, plant_->edition.made), naming(id).label(),
+                               naming(id).description);
   resource["device_id"] = device_id(flow.node);
   if (kind == Kind::sender) return resource;
   resource["parents"].emplace_array();
@@ -259,10 +298,14 @@ json::object Resources::flow(FlowId flow, const SparePicture& spare) const {
 json::object Resources::sender(FlowId id, PlantTime version, const Subscription& subscription) const {
   const Flow& flow = plant_->flows[id];
   json::object resource = flow_core(Kind::sender, id, version);
-  add_group_hint(resource, plant_->source_of(id).name, flow.level);
+  add_group_hint(resource, naming(id));
   resource["flow_id"] = flow_id(id);
   resource["transport"] = kTransport;
   resource["manifest_href"] = manifest_href(id);
+  if (flow.format.compressed()) {
+    resource["bit_rate"] = transport_kbit_rate(flow.format);
+    resource["st2110_21_sender_type"] = "2110TPW";
+  }
   resource["interface_bindings"] = json::value_from(sender_legs(id));
   resource["subscription"] = subscription_json("receiver_id", subscription);
   return resource;
@@ -273,8 +316,8 @@ json::object Resources::receiver(ReceiverRef receiver, PlantTime version,
   const Destination& destination = plant_->destinations[receiver.destination];
   const Level& level = destination.levels[receiver.level];
   json::object resource = core(receiver_id(receiver), version_after(version, plant_->edition.made),
-                               destination.name + ' ' + level.name, destination.label);
-  add_group_hint(resource, destination.name, level.name);
+                               naming(receiver).label(), naming(receiver).description);
+  add_group_hint(resource, naming(receiver));
   resource["device_id"] = device_id(destination.node);
   resource["transport"] = kTransport;
   resource["interface_bindings"] = json::value_from(receiver_legs(receiver.destination));

@@ -39,12 +39,28 @@ struct SparePicture {
   std::uint64_t order() const { return revision + epoch_ns(since); }
 };
 
+// A level of a source or destination, in words.
+struct Naming {
+  std::string_view group;
+  std::string_view level;
+  std::string_view description;
+
+  std::string label() const;
+  std::string group_hint() const;
+};
+
+// Of a resource, by its last cut and the making of its edition.
+PlantTime version_after(PlantTime cut, PlantTime made);
+
 // A MAC address that stands for a node's "red" or "blue".
 std::string port_id(ProcessId node, std::string_view interface);
 
 // "urn:x-nmos:format:video", and "video/raw" or "audio/L24".
 std::string_view format_urn(Essence essence);
 std::string_view media_type(const Format& format);
+
+// Each cut of such a destination gives its device a new version, which is how IS-08 tells of a changed map.
+bool has_sound(const Destination& destination);
 
 // Holds nothing but its arguments, and any thread may use it.
 class Resources {
@@ -64,6 +80,8 @@ class Resources {
   std::string sender_id(FlowId flow) const { return id_of(Kind::sender, flow); }
   std::string receiver_id(ReceiverRef receiver) const;
 
+  Naming naming(FlowId flow) const;
+  Naming naming(ReceiverRef receiver) const;
   std::string manifest_href(FlowId flow) const;
 
   // One interface name a leg: "red", "blue" or both.
@@ -71,7 +89,7 @@ class Resources {
   std::vector<std::string_view> receiver_legs(DestinationId destination) const;
 
   boost::json::object node(ProcessId node, PlantTime version, bool locked = true) const;
-  boost::json::object device(ProcessId node, PlantTime version) const;
+  boost::json::object device(ProcessId node, PlantTime last_audio_cut) const;
   boost::json::object source(FlowId flow, PlantTime version) const;
   boost::json::object flow(FlowId flow, const SparePicture& spare) const;
   boost::json::object sender(FlowId flow, PlantTime version, const Subscription& subscription) const;

@@ -90,7 +90,7 @@ void Adopter::on_round(const SenderWatch::Senders& senders) {
       held.groups.insert(listed->second.group);  // which its device may have renamed
     }
   }
-  Order order{{.id = service_.new_salvo_id(), .who = "a registered sender", .epoch = watch_.epoch()}};
+  Order order{{.id = routing::fresh_id("nmos"), .who = "a registered sender", .epoch = watch_.epoch()}};
   for (const Source& source : service_.plant().sources) {
     if (source.node == service_.mirror().self() && !source.sender.empty()) fill(source, senders, held, order);
   }

@@ -56,8 +56,9 @@ std::string format_tag(const Format& format) {
   if (format.essence == Essence::audio) return fmt::format("a{}x{}", format.channels, format.sample_bytes);
   const std::string rate = fmt::format("{}/{}", format.rate.num, format.rate.den);
   if (format.essence == Essence::data) return 'd' + rate;
-  return fmt::format("v{}x{}x{}{}{}", format.width, format.height, format.depth,
-                     format.interlaced ? 'i' : 'p', rate);
+  return fmt::format("v{}x{}x{}{}{}{}", format.width, format.height, format.depth,
+                     format.interlaced ? 'i' : 'p', rate,
+                     format.compressed() ? names_of(format.codec).key : "");
 }
 
 pb::Connection input_of(const SettingPtr& setting, const Format& format) {

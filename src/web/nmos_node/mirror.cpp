@@ -8,6 +8,7 @@
 #include "plant/networks.h"
 #include "plant/prune.h"
 #include "plant/units.h"
+#include "routing/requests.h"
 #include "web/api/router.h"
 #include "web/nmos_node/staging.h"
 
@@ -19,13 +20,18 @@ using nmos::Kind;
 constexpr std::uint32_t kUsualPort = 5004;
 
 bool is_coming_to(const auto& view, FlowId flow) {
-  const auto needs = [&](const TakeView& take) {
-    return !take.fired && std::ranges::count(take.flows, flow) != 0;
-  };
+  const auto needs = [&](const TakeView& take) { return !take.fired && uses_flow(take.flows, flow); };
   return std::ranges::any_of(view.takes, needs) || std::ranges::count(view.put_back, flow) != 0;
 }
 
 }  // namespace
+
+std::string Record::salvo_id() const { return routing::id_as_taken(connection.salvo(), salvo); }
+
+const Record* End::scheduled_map() const {
+  if (removed || !pending || pending->connection.mapped_channels() == 0) return nullptr;
+  return pending->connection.mode() != kImmediate ? &*pending : nullptr;
+}
 
 Mirror::Mirror(nmos::Resources resources, ProcessId self) : resources_(std::move(resources)), self_(self) {
   add_ends(0, 0);
@@ -52,6 +58,8 @@ std::vector<std::pair<Kind, std::string>> Mirror::take_edition(nmos::Resources r
   std::erase_if(input_keys_, [&](const auto& each) { return plant().flows[each.second].removed; });
   senders_.clear();
   plant_ports_.reset();
+  last_audio_cut_ = {};
+  for (const auto& [id, view] : views_) note_cut(view);
   for (End& end : ends_) {
     if (end.removed) continue;
     end.planes = planes_of(end);
@@ -132,6 +140,7 @@ std::vector<const End*> Mirror::apply(const Update& update) {
   }
   for (const DestinationView& view : update.destinations) {
     views_[view.id] = view;
+    note_cut(view);
     for (auto [each, end] = by_destination_.equal_range(view.id); each != end; ++each)
       touched.insert(each->second);
   }
@@ -148,6 +157,10 @@ std::vector<const End*> Mirror::apply(const Update& update) {
                           [&](const auto& each) { return input_keys_.contains(each.first); }))
     note_kept_groups();
   return changed;
+}
+
+void Mirror::note_cut(const DestinationView& view) {
+  if (nmos::has_sound(plant().destinations[view.id])) last_audio_cut_ = std::max(last_audio_cut_, view.cut);
 }
 
 void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched) {
@@ -296,14 +309,13 @@ void Mirror::date_activation(End& receiver, const Record* latest, const Destinat
   }
 }
 
-Record Mirror::made_up(const End& end) {
-  Record record;
-  for (std::size_t leg = 0; leg < end.planes.size(); ++leg)
-    *record.connection.add_legs() = usual_leg(end, leg);
-  if (end.is_sender() || end.flow == kNoFlow) return record;
-  record.connection.set_enabled(true);
-  record.connection.set_peer(resources_.sender_id(end.flow));
-  return record;
+pb::Connection Mirror::usual_connection(const End& end, FlowId flow) const {
+  pb::Connection connection;
+  for (std::size_t leg = 0; leg < end.planes.size(); ++leg) *connection.add_legs() = usual_leg(end, leg);
+  if (end.is_sender() || flow == kNoFlow) return connection;
+  connection.set_enabled(true);
+  connection.set_peer(resources_.sender_id(flow));
+  return connection;
 }
 
 pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
@@ -372,11 +384,23 @@ bool Mirror::feeds_an_input(const pb::Connection::Leg& leg) const {
          (is_own && (is_listened_on("0.0.0.0") || std::ranges::any_of(inputs_, has_it)));
 }
 
-End& Mirror::find(Kind kind, const std::string& id) {
-  const auto found = by_id_.find(id);
-  if (found == by_id_.end() || found->second->kind != kind)
+End& Mirror::find(Kind kind, const std::string& id) const {
+  End* found = find(id);
+  if (found == nullptr || found->kind != kind)
     throw api::BadRequest(fmt::format("this node has no {} with that id", nmos::singular(kind)), 404);
-  return *found->second;
+  return *found;
+}
+
+End* Mirror::find(const std::string& id) const {
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? nullptr : found->second;
+}
+
+std::vector<End*> Mirror::receivers_of(DestinationId destination) const {
+  std::vector<End*> receivers;
+  for (auto [each, end] = by_destination_.equal_range(destination); each != end; ++each)
+    receivers.push_back(each->second);
+  return receivers;
 }
 
 FlowId Mirror::flow_of(const std::string& sender_id) {
@@ -420,6 +444,22 @@ FlowId Mirror::first_spare(nmos::ReceiverRef before) const {
   return kNoFlow;
 }
 
+Route Mirror::route_of(DestinationId destination, SalvoKey after) const {
+  const auto view = views_.find(destination);
+  Route route(plant().destinations[destination].levels.size(), kNoFlow);
+  if (view == views_.end()) return route;
+  overlay(route, view->second.routed);
+  for (const TakeView& take : view->second.takes) {
+    if (after != 0 && take.key == after) overlay(route, take.flows);
+  }
+  return route;
+}
+
+FlowId Mirror::as_routed(nmos::ReceiverRef receiver, FlowId flow) const {
+  const FlowId routed = route_of(receiver.destination)[receiver.level];
+  return whole_flow(routed) == flow ? routed : flow;
+}
+
 bool Mirror::awaits_with(FlowId flow, FlowId other, DestinationId own) const {
   return std::ranges::any_of(views_, [&](const auto& each) {
     return is_coming_to(each.second, flow) && (each.first == own || is_coming_to(each.second, other) ||
@@ -440,7 +480,7 @@ boost::json::object Mirror::resource(const End& end) const {
 
 void Mirror::each_resource(Kind kind, const std::function<void(boost::json::object)>& use) const {
   if (kind == Kind::node) return use(resources_.node(self_, {}, locked_));
-  if (kind == Kind::device) return use(resources_.device(self_, {}));
+  if (kind == Kind::device) return use(resources_.device(self_, last_audio_cut()));
   for (const End& end : ends_) {
     if (end.removed) continue;
     if (end.kind == kind) use(resource(end));

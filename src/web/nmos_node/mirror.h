@@ -18,6 +18,8 @@ struct Record {
   PlantTime time;
   pb::Connection connection;
   PlantTime version = {};  // a sender's, once this holds
+
+  std::string salvo_id() const;
 };
 
 // A sender or a receiver.
@@ -36,6 +38,7 @@ struct End {
   Record active;  // made up, with no salvo, for a state that IS-05 did not ask for
   std::optional<Record> pending;
   std::string doubted;  // the salvo of a scheduled activation that got no verdict, and may yet be on record
+  bool doubted_is_map = false;
   PlantTime version;
 
   LateStarts late_starts;  // of a sender's records, in this run of the node or an earlier one
@@ -58,6 +61,7 @@ struct End {
     });
     return last == records.rend() ? "" : last->connection.salvo();
   }
+  const Record* scheduled_map() const;  // what is pending, if IS-08 has scheduled it
   bool has_record(SalvoKey salvo) const { return std::ranges::count(records, salvo, &Record::salvo) != 0; }
 };
 
@@ -84,10 +88,18 @@ class Mirror {
   std::uint16_t source_port() const { return source_port_; }
 
   std::deque<End>& ends() { return ends_; }
-  End& find(nmos::Kind kind, const std::string& id);  // throws BadRequest
+  End& find(nmos::Kind kind, const std::string& id) const;  // throws BadRequest
+  End* find(const std::string& id) const;
+  std::vector<End*> receivers_of(DestinationId destination) const;
 
   // The flow behind any sender of the plant, or kNoFlow.
   FlowId flow_of(const std::string& sender_id);
+
+  // What a destination plays, with its channels, and with any take of that salvo laid over it.
+  Route route_of(DestinationId destination, SalvoKey after = 0) const;
+
+  // The flow, with the channels that the receiver's route names if it plays that flow now.
+  FlowId as_routed(nmos::ReceiverRef receiver, FlowId flow) const;
 
   // What a spare input is bound to, and what has a use for it.
   const pb::Connection& input(FlowId spare) const;
@@ -107,6 +119,7 @@ class Mirror {
 
   // What "auto" stands for on a leg.
   pb::Connection::Leg usual_leg(const End& end, std::size_t leg) const;
+  pb::Connection usual_connection(const End& end, FlowId flow) const;  // of one that IS-05 has not connected
 
   // The leg's port, or a later one if something else of the plant uses that at the leg's address.
   std::uint32_t free_port(const End& sender, pb::Connection::Leg leg) const;
@@ -116,6 +129,7 @@ class Mirror {
   void release_ports(const std::vector<End*>& senders);
 
   // IS-04.
+  PlantTime last_audio_cut() const { return last_audio_cut_; }  // which gives the device's version
   boost::json::object resource(const End& end) const;
   void each_resource(nmos::Kind kind, const std::function<void(boost::json::object)>& use) const;
 
@@ -130,13 +144,15 @@ class Mirror {
   void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);
   End* take_picture(const std::string& key);
   void note_kept_groups();
+  void note_cut(const DestinationView& view);
   bool judge(End& end, PlantTime now);
   void date_activation(End& receiver, const Record* latest, const DestinationView& view) const;
-  Record made_up(const End& end);
+  Record made_up(const End& end) const { return {.connection = usual_connection(end, end.flow)}; }
 
   nmos::Resources resources_;
   ProcessId self_;
   PlantTime now_;  // of the last update
+  PlantTime last_audio_cut_;
   std::uint16_t source_port_ = 0;
   bool current_ = false;
   bool locked_ = false;

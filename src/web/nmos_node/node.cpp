@@ -44,9 +44,10 @@ web::Handler serve(Surroundings surroundings, web::Handler rest) {
   };
   const auto make_routes = [parts] {
     api::Router router;
-    nmos::add_listing(router, "/x-nmos", {"connection", "node"});
+    nmos::add_listing(router, "/x-nmos", {"channelmapping", "connection", "node"});
     add_node_api(router, parts->service);
     add_connection_api(router, parts->service);
+    add_mapping_api(router, parts->service);
     return router;
   };
   return nmos::mount(make_routes, service.plant(), std::move(rest));

@@ -8,6 +8,7 @@
 #include "web/nmos_node/activation.h"
 #include "web/nmos_node/routes.h"
 #include "web/nmos_node/staging.h"
+#include "web/nmos_node/timing.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -16,8 +17,6 @@ namespace json = boost::json;
 using api::BadRequest;
 using api::Call;
 using nmos::Kind;
-
-constexpr Nanos kStarting = 2s;  // how long a read waits for a node that has just started
 
 void show_all(Kind kind, Service& service, const Call& /*call*/, const web::Reply& reply) {
   api::JsonText text;
@@ -107,7 +106,7 @@ api::Action with_connections(Service& service, MirrorAction action) {
   };
   return with_mirror(service, [if_current](Service& of, const Call& call, const web::Reply& reply) {
     if (of.mirror().current() || call.request.method != "GET") return if_current(of, call, reply);
-    of.await([&of] { return of.mirror().current(); }, kStarting,
+    of.await([&of] { return of.mirror().current(); }, timing::kNodeStarting,
              [if_current, &of, call, reply] { run(if_current, of, call, reply); });
   });
 }

@@ -7,12 +7,10 @@
 #include "plant/networks.h"
 #include "plant/sdp.h"
 #include "web/nmos_node/keys.h"
+#include "web/nmos_node/timing.h"
 
 namespace fabric::nmos_node {
 namespace {
-
-constexpr Nanos kBindAgain = 1s;
-constexpr Nanos kPairAhead = 3s;  // of a take, for its streams to have settled
 
 Flows put_back_of(const Crosspoint& crosspoint) {
   if (crosspoint.active() == nullptr) return {};
@@ -33,7 +31,7 @@ std::string description_of(const pb::Connection& connection) {
 
 DestinationView view_of(const Crosspoint& crosspoint, const Destination& destination) {
   const Timeline& timeline = crosspoint.timeline();
-  DestinationView view{crosspoint.id(), *crosspoint.active()};
+  DestinationView view{crosspoint.id(), whole_flows(*crosspoint.active())};
   Timeline played{
       .base = timeline.base, .cut = timeline.cut, .tags = timeline.tags, .level_cuts = timeline.level_cuts};
   for (const Take& take : timeline.takes) {
@@ -43,7 +41,8 @@ DestinationView view_of(const Crosspoint& crosspoint, const Destination& destina
   }
   view.cut = played.cut;
   view.level_cuts = std::move(played.level_cuts);
-  view.put_back = put_back_of(crosspoint);
+  view.put_back = whole_flows(put_back_of(crosspoint));
+  view.routed = *crosspoint.active();
   return view;
 }
 
@@ -171,6 +170,7 @@ void Panel::apply(const std::string& key, PlantTime now) {
     const pb::Connection connection = latest_connection(found);
     spares_[flow].stored.sender_id = connection.peer();
     spares_[flow].stored.description = description_of(connection);
+    spares_[flow].stored.doubted = !values.values().empty() && values.values(0).doubted();
     spares_[flow].stored.binding = binding_of(input_of(found, plant_->flows[flow].format), *node_);
     std::erase_if(spares_[flow].stored.binding, [&](const edge::LegAddress& leg) {
       const std::string& address = leg.port.address;
@@ -256,7 +256,7 @@ void Panel::bind(FlowId flow, Spare& spare, PlantTime now) {
       edges_.inputs().bind(flow, {});
     spare.captured = spare.stored;
     capture_.set_tag(flow, spare.captured.tag);
-    edges_.inputs().set_stream(flow, spare.captured.tag);
+    edges_.inputs().set_stream(flow, spare.captured.tag, spare.captured.doubted);
     edges_.inputs().name_sender(flow, spare.captured.sender_id, spare.captured.description);
   }
   edges_.inputs().bind(flow, wanted || !is_open ? spare.captured.binding : edge::Binding());
@@ -269,7 +269,7 @@ void Panel::bind_spares(PlantTime now) {
       bind(flow, spare, now);
     } catch (const std::system_error&) {
       ++binds_failed_;
-      next_binding_ = std::min(next_binding_, now + kBindAgain);
+      next_binding_ = std::min(next_binding_, now + timing::kBindAgain);
     }
   }
   if (!spares_.empty()) keep_spares_in_step(now);
@@ -282,11 +282,11 @@ void Panel::keep_spares_in_step(PlantTime now) {
   std::vector<std::vector<FlowId>> coming;
   const auto note = [&](const auto& flows, auto& list) {
     std::vector<FlowId> open;
-    std::ranges::copy_if(flows, std::back_inserter(open), is_open);
+    std::ranges::copy_if(whole_flows(flows), std::back_inserter(open), is_open);
     if (!open.empty()) list.push_back(std::move(open));
   };
   const auto is_near = [&](PlantTime captured) {
-    const PlantTime from = captured - kPairAhead;
+    const PlantTime from = captured - timing::kPairAhead;
     if (from > now) next_binding_ = std::min(next_binding_, from);
     return from <= now;
   };
@@ -323,7 +323,7 @@ void Panel::keep_spares_in_step(PlantTime now) {
 }
 
 bool Panel::is_wanted(FlowId flow) const {
-  const auto has_flow = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
+  const auto has_flow = [flow](const auto& flows) { return uses_flow(flows, flow); };
   if (has_flow(agent_.lent())) return true;
   return std::ranges::any_of(node_->destinations, [&](DestinationId destination) {
     const Crosspoint& crosspoint = agent_.crosspoint(destination);
@@ -384,26 +384,17 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
     const FrameNumber frame = frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate);
     order.at = std::max(order.at.value_or(PlantTime{}), frame_start(frame, plant_->house_rate));
   }
-  if (order.immediate) request.not_before = order.at.value_or(PlantTime{});
-  if (order.immediate || !order.at) return agent_.submit(now, request, done);
-  request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
-
-  const auto kept = std::make_shared<SalvoRequest>(std::move(request));
-  agent_.submit(now, *kept, [this, kept, done](std::shared_ptr<const SalvoResult> result) {
-    if (result->refusal != Refusal::too_late) return done(std::move(result));
-    kept->frame.reset();
-    kept->id += kResent;
-    io_.post([this, kept, done](LocalTime later) { agent_.submit(later, *kept, done); });
-  });
+  if (order.immediate) {
+    request.not_before = order.at.value_or(PlantTime{});
+  } else if (order.at) {
+    request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
+  }
+  requests_.submit_no_sooner(std::move(request), done);
 }
 
 void Panel::note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict) {
   edges_.inputs().note_verdict(flow, sender, verdict);
   publish_due_ = true;
-}
-
-void Panel::cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done) {
-  agent_.cancel(now, request, std::move(done));
 }
 
 }  // namespace fabric::nmos_node

@@ -8,6 +8,7 @@
 #include "node/core/capture.h"
 #include "node/edge/audio_delay.h"
 #include "node/edge/edges.h"
+#include "routing/requests.h"
 #include "web/nmos_node/admission_copy.h"
 #include "web/nmos_node/delay_copy.h"
 #include "web/nmos_node/pairing.h"
@@ -16,7 +17,7 @@ namespace fabric::nmos_node {
 
 struct TakeView {
   SalvoKey key = 0;
-  Flows flows;
+  Flows flows;  // with the channels that it names
   PlantTime due;
   bool fired = false;
 };
@@ -28,6 +29,7 @@ struct DestinationView {
   LevelCuts level_cuts;
   std::vector<TakeView> takes;
   Flows put_back;  // what it is to be put back on, with kKeepFlow where it plays what it should
+  Route routed;    // `active`, with the channels that it names
 };
 
 // When a sender's activations began, of those that came after their frames. By the ids of their salvos.
@@ -50,9 +52,6 @@ struct Update {
   bool locked = false;                            // the node has the time; this stays true
   Era era;                                        // of its settings and routes
 };
-
-// Ends the id of a salvo that is sent again, for the earliest frame, since its own was too soon.
-inline constexpr const char* kResent = "-now";
 
 // A salvo as the web side asks for it, which knows no time.
 struct Order {
@@ -88,7 +87,7 @@ class Panel final : private AgentWatcher {
   void subscribe(std::function<void(Update)> publish);
 
   void submit(LocalTime now, Order order, const SalvoCallback& done);
-  void cancel(LocalTime now, const SalvoRequest& request, SalvoCallback done);
+  const routing::Requests& requests() const { return requests_; }  // for any thread
   void note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict);
   void keep_staged(std::string text, const KeptFile::Done& done);
 
@@ -100,6 +99,7 @@ class Panel final : private AgentWatcher {
     StreamTag tag = kUntagged;
     std::string sender_id;
     std::string description;
+    bool doubted = false;  // see pb::Setting::Value
   };
   struct Spare {
     Stream stored;
@@ -133,6 +133,7 @@ class Panel final : private AgentWatcher {
   Agent& agent_;
   Edges& edges_;
   Capture& capture_;
+  const routing::Requests requests_{io_, agent_};
 
   std::multimap<std::string, std::pair<Use, FlowId>> uses_;  // by key
   std::map<FlowId, edge::AudioDelay> delays_;

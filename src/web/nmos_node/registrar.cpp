@@ -7,17 +7,14 @@
 #include <boost/json.hpp>
 
 #include "web/nmos/discovery.h"
+#include "web/nmos_node/timing.h"
 
 namespace fabric::nmos_node {
 namespace {
 
 using nmos::Kind;
 
-constexpr Nanos kHeartbeat = 5s;
-constexpr Nanos kUsualLease = 12s;
-constexpr int kRepeats = 4;  // which outlast a lease
-constexpr auto kTimeout = 3s;
-constexpr Nanos kBackOff = 2s;  // once every registry has failed
+constexpr int kRepeats = 4;  // heartbeats, which outlast a lease
 constexpr std::string_view kRoot = "/x-nmos/registration/v1.3";
 
 }  // namespace
@@ -85,7 +82,7 @@ void Registrar::call(web::Request request, Step next) {
     failures_ = 0;
     (this->*next)(result.response->status);
   };
-  if (client_) client_->send(std::move(request), on_result, kTimeout);
+  if (client_) client_->send(std::move(request), on_result, timing::kRegistryPatience);
 }
 
 void Registrar::post(Kind kind, boost::json::object resource, Step next) {
@@ -107,7 +104,7 @@ void Registrar::on_node(int status) {
                 &Registrar::on_deleted);
   if (status / 100 != 2) {
     spdlog::warn("the NMOS registry {} refuses this node with {}", url_, status);
-    return move_on(kHeartbeat);
+    return move_on(timing::kNmosHeartbeat);
   }
   registered_ = true;
   deleted_ = false;
@@ -123,11 +120,15 @@ void Registrar::on_node(int status) {
   send_next(status);
 }
 
+void Registrar::list(Kind kind) {
+  if (kind == Kind::device) listed_cut_ = service_.mirror().last_audio_cut();
+  service_.mirror().each_resource(kind,
+                                  [&](auto resource) { fixed_.emplace_back(kind, std::move(resource)); });
+}
+
 void Registrar::list_all(Kind from) {
   for (const Kind kind : {Kind::node, Kind::device, Kind::source, Kind::flow}) {
-    if (kind < from) continue;
-    service_.mirror().each_resource(kind,
-                                    [&](auto resource) { fixed_.emplace_back(kind, std::move(resource)); });
+    if (kind >= from) list(kind);
   }
   for (const End& end : service_.mirror().ends()) {
     changed_.insert(&end);
@@ -167,6 +168,8 @@ void Registrar::send_next(int status) {
     list_all(Kind::node);
   }
   std::erase_if(changed_, [](const End* end) { return end->removed; });
+  if (changed_.empty() && fixed_.empty() && listed_cut_ != service_.mirror().last_audio_cut())
+    list(Kind::device);
   sending_ = !gone_.empty() || !fixed_.empty() || !changed_.empty();
   if (!gone_.empty()) {
     const auto& [kind, id] = gone_.front();
@@ -181,7 +184,7 @@ void Registrar::send_next(int status) {
 
 void Registrar::beat() {
   const Mirror& mirror = service_.mirror();
-  after(kHeartbeat, &Registrar::beat);
+  after(timing::kNmosHeartbeat, &Registrar::beat);
   call({"POST", "/health/nodes/" + mirror.resources().node_id(mirror.self())}, &Registrar::on_beat);
 }
 
@@ -190,7 +193,7 @@ void Registrar::beat() {
 // Or the node left it before it had been sent everything.
 bool Registrar::may_be_stale() const {
   return half_told_.contains(url_) || (used_several_ && has_changed_) ||
-         std::chrono::steady_clock::now() - started_ < kUsualLease;
+         std::chrono::steady_clock::now() - started_ < timing::kUsualLease;
 }
 
 void Registrar::on_beat(int status) {
@@ -209,7 +212,7 @@ void Registrar::on_beat(int status) {
 }
 
 void Registrar::fail_over() {
-  move_on(++failures_ % std::max<std::size_t>(registries_.size(), 1) == 0 ? kBackOff : 0ns);
+  move_on(++failures_ % std::max<std::size_t>(registries_.size(), 1) == 0 ? timing::kBackOff : 0ns);
 }
 
 // The next registry may share this one's store, so a heartbeat goes first.

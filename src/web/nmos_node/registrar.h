@@ -22,6 +22,7 @@ class Registrar {
   void post(nmos::Kind kind, boost::json::object resource, Step next);
   void register_node();
   void on_node(int status);
+  void list(nmos::Kind kind);
   void list_all(nmos::Kind from);
   void list_newcomers();
   void on_deleted(int status);
@@ -48,6 +49,7 @@ class Registrar {
   std::size_t failures_ = 0;  // in a row
   std::uint64_t round_ = 0;   // replies to an earlier one are ignored
   boost::asio::steady_timer timer_;
+  PlantTime listed_cut_;  // by which the device was last listed
   bool registered_ = false;
   bool used_several_ = false;  // it has registered afresh with more than one
   bool has_changed_ = false;   // since it first did

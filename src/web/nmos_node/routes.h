@@ -1,4 +1,4 @@
-// The Node API (IS-04 v1.3) and the Connection API (IS-05 v1.1).
+// The Node API (IS-04 v1.3), the Connection API (IS-05 v1.1) and the Channel Mapping API (IS-08 v1.0).
 #pragma once
 
 #include "web/api/router.h"
@@ -17,5 +17,6 @@ api::Action with_connections(Service& service, MirrorAction action);
 
 void add_node_api(api::Router& router, Service& service);
 void add_connection_api(api::Router& router, Service& service);
+void add_mapping_api(api::Router& router, Service& service);
 
 }  // namespace fabric::nmos_node

@@ -1,13 +1,12 @@
 #include "web/nmos_node/salvo_builder.h"
 
 #include "control/input_stream.h"
+#include "web/nmos_node/timing.h"
 
 namespace fabric::nmos_node {
 
-constexpr Nanos kJoinTime = 60ms;  // for the entry to come back, and the stream to start
-
 SalvoBuilder::SalvoBuilder(Service& service, std::string who)
-    : order{{.id = service.new_salvo_id(), .who = std::move(who)}},
+    : order{{.id = routing::fresh_id("nmos"), .who = std::move(who)}},
       mirror_(service.mirror()),
       plant_(service.plant()),
       node_(service.mirror().node()) {}
@@ -17,7 +16,7 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
   const std::string input = choice.input.SerializeAsString();
   const StreamTag stream = tag_of(input);
   connection.set_salvo(request.id);
-  connection.set_stream(stream);
+  if (connection.mapped_channels() == 0) connection.set_stream(stream);  // a map keeps the one that plays
   request.settings.push_back({node_.name, end.key, connection.SerializeAsString()});
   if (end.is_sender()) return 0;
 
@@ -25,7 +24,9 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
   const Destination& destination = plant_.destinations[id];
   const auto [route, is_new] = routes_.try_emplace(id, request.routes.size());
   if (is_new) request.routes.push_back({id, Route(destination.levels.size(), kKeepFlow)});
-  request.routes[route->second].flows[end.receiver.level] = choice.flow;
+  // IS-05 cannot name channels, so it changes none of the flow that plays.
+  request.routes[route->second].flows[end.receiver.level] =
+      connection.mapped_channels() != 0 ? choice.flow : mirror_.as_routed(end.receiver, choice.flow);
   request.settings.back().route = route->second;
   if (!choice.binding) return route->second;
 
@@ -48,8 +49,9 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
     return route->second;
   }
   order.probes.push_back({route->second, *choice.binding});
-  lead_ = std::max(lead_, kJoinTime + plant_.flows[choice.flow].input_buffer + mirror_.delay(choice.flow) +
-                              3 * frame_period(destination.rate) + destination.link_offset);
+  lead_ = std::max(lead_, timing::kJoinTime + plant_.flows[choice.flow].input_buffer +
+                              mirror_.delay(choice.flow) + 3 * frame_period(destination.rate) +
+                              destination.link_offset);
   return route->second;
 }
 

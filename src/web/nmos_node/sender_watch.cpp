@@ -7,6 +7,7 @@
 #include "node/edge/times.h"
 #include "plant/units.h"
 #include "web/nmos/web.h"
+#include "web/nmos_node/timing.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -14,9 +15,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr unsigned kRoundsPerScan = 30;
-constexpr Nanos kBetweenRounds = 1s;
 constexpr Nanos kBeforeAskingAnother = edge::kLongestLookUp / 5;
-constexpr Nanos kBetweenLookUps = 20ms;  // so that a flood of new senders does not become one of scans
 
 std::string text_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
@@ -104,7 +103,7 @@ void SenderWatch::ask_another(const std::shared_ptr<Question>& question) {
     ask_another(question);
     if (question->failed < question->asked) return;
     question->answered = true;
-    rest(service_.strangers().empty() ? kBetweenRounds : kBeforeAskingAnother);
+    rest(service_.strangers().empty() ? timing::kBetweenSenderRounds : kBeforeAskingAnother);
   });
 }
 
@@ -116,7 +115,7 @@ void SenderWatch::take_answer(const web::Response& page, std::uint64_t epoch) {
   if (read_page(page)) return ask();
   on_round_(senders_);
   scan_next_ = ++rounds_ >= kRoundsPerScan || scan_next_ || hurried_;
-  rest(std::exchange(hurried_, false) ? kBetweenLookUps : kBetweenRounds);
+  rest(std::exchange(hurried_, false) ? timing::kBetweenLookUps : timing::kBetweenSenderRounds);
 }
 
 // Returns whether more may follow.
@@ -137,9 +136,9 @@ bool SenderWatch::read_page(const web::Response& page) {
 void SenderWatch::look_up() {
   if (!resting_) return scan_now();
   if (std::exchange(scan_next_, true) &&
-      timer_.expiry() - std::chrono::steady_clock::now() <= kBetweenLookUps)
+      timer_.expiry() - std::chrono::steady_clock::now() <= timing::kBetweenLookUps)
     return;
-  rest(kBetweenLookUps);
+  rest(timing::kBetweenLookUps);
 }
 
 void SenderWatch::start_scan() {

@@ -6,7 +6,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/url/parse.hpp>
-#include <random>
 
 #include "plant/networks.h"
 #include "web/api/router.h"
@@ -107,11 +106,6 @@ void Service::keep_staged(std::function<void(const Keeping&)> done) {
           [keeping, done = std::move(done)] { done(*keeping); });
 }
 
-std::string Service::new_salvo_id() const {
-  std::random_device device;
-  return fmt::format("nmos-{:08x}{:08x}{:08x}", device(), device(), device());
-}
-
 SalvoCallback Service::back_here(SalvoCallback done) {
   return [this, done = std::move(done)](std::shared_ptr<const SalvoResult> result) {
     asio::post(with_.context, [done, result = std::move(result)] { done(result); });
@@ -125,9 +119,7 @@ void Service::submit(Order order, SalvoCallback done) {
 }
 
 void Service::cancel(SalvoRequest request, SalvoCallback done) {
-  with_.io.post([this, request = std::move(request), done = back_here(std::move(done))](LocalTime now) {
-    with_.panel.cancel(now, request, done);
-  });
+  with_.panel.requests().cancel(std::move(request), back_here(std::move(done)));
 }
 
 void Service::note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict) {

@@ -57,7 +57,6 @@ class Service {
   };
   void keep_staged(std::function<void(const Keeping&)> done = nullptr);
 
-  std::string new_salvo_id() const;
   void submit(Order order, SalvoCallback done);
   void cancel(SalvoRequest request, SalvoCallback done);
 

@@ -14,6 +14,7 @@
 #include "web/http/error.h"
 #include "web/nmos_node/keys.h"
 #include "web/nmos_node/staging.h"
+#include "web/nmos_node/timing.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -59,7 +60,6 @@ json::object input_json(const Plant& plant, FlowId id, const pb::Connection& con
 
 // A replica with no quorum answers by the streams that it knows of.
 void show_sdp(const api::Front& front, const Call& call, const web::Reply& reply) {
-  constexpr Nanos kForQuorum = 1s;
   const Plant& plant = front.names->plant();
   const api::SdpRequest request = api::read_sdp_request(call, *front.names);
   std::vector<FlowId> spares;
@@ -69,7 +69,7 @@ void show_sdp(const api::Front& front, const Call& call, const web::Reply& reply
     if (is_spare_picture(flow) && std::ranges::any_of(request.levels, takes_it)) spares.push_back(id);
   }
   if (spares.empty()) return reply(web::Ready{api::destination_sdp(plant, request, {})});
-  front.with_status_within(kForQuorum, [front, request, spares, reply](const auto& status) {
+  front.with_status_within(timing::kSettingsPatience, [front, request, spares, reply](const auto& status) {
     const Plant& edition = front.names->plant();
     SettingsByKey settings;
     for (const FlowId id : spares) {
@@ -86,8 +86,8 @@ void show_sdp(const api::Front& front, const Call& call, const web::Reply& reply
 
 class SettingsApi {
  public:
-  SettingsApi(const api::Names& names, Io& io, Registry& registry)
-      : names_(names), plant_(names.plant()), io_(io), registry_(registry) {}
+  explicit SettingsApi(const api::Front& front)
+      : names_(*front.names), plant_(names_.plant()), service_(front.service), registry_(front.registry) {}
 
   void show_delay(const Call& call, const web::Reply& reply) const {
     const SourceId source = source_of(call);
@@ -163,12 +163,14 @@ class SettingsApi {
       for (const auto& [node, key] : keys) found.push_back(find_setting(registry.settings(node), key));
       reply([build, found = std::move(found)] { return json_reply(build(found)); });
     };
-    io_.post([&registry = registry_, on_status](LocalTime now) { registry.read_status(now, on_status); });
+    service_.read_status(on_status);
   }
 
   void write(const Call& call, std::vector<SettingChange> changes, const web::Reply& reply,
              json::object body) const {
-    SalvoRequest request{.who = api::who_asks(call.request), .settings = std::move(changes)};
+    SalvoRequest request{.id = routing::fresh_id("setting"),
+                         .who = api::who_asks(call.request),
+                         .settings = std::move(changes)};
     const auto on_result = [reply, body = std::move(body)](const std::shared_ptr<const SalvoResult>& result) {
       if (result->outcome != Outcome::accepted)
         return reply(web::Ready{
@@ -177,23 +179,19 @@ class SettingsApi {
       answer["frame"] = result->frame.value;
       reply(web::Ready{json_reply(answer)});
     };
-    io_.post(
-        [&io = io_, &registry = registry_, request = std::move(request), on_result](LocalTime now) mutable {
-          request.id = fmt::format("setting-{:016x}", io.random());
-          registry.submit(now, std::move(request), on_result);
-        });
+    service_.submit(std::move(request), on_result);
   }
 
   const api::Names& names_;
   const Plant& plant_;
-  Io& io_;
+  routing::Service service_;
   Registry& registry_;
 };
 
 }  // namespace
 
 void add_settings_api(api::Router& router, const api::Front& front) {
-  const SettingsApi settings(*front.names, front.io, front.registry);
+  const SettingsApi settings(front);
   const auto add = [&](const api::Endpoint& endpoint, auto action) {
     front.add(router, endpoint,
               [settings, action](const api::Front&, const Call& call, const web::Reply& reply) {

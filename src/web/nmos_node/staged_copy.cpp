@@ -34,6 +34,11 @@ void restore_late_starts(Mirror& mirror, End& end, const boost::json::object& al
   mirror.note_late_starts(end, starts);
 }
 
+// What is pending has activated its staged values. A map has none.
+bool awaits_its_values(const End& end) {
+  return end.pending && end.pending->connection.mapped_channels() == 0;
+}
+
 }  // namespace
 
 std::string write_staged(Mirror& mirror) {
@@ -50,7 +55,8 @@ bool outlast_activations(Mirror& mirror) {
   bool changed = false;
   for (End& end : mirror.ends()) {
     if (end.busy || end.removed) continue;
-    if (end.pending && !end.staged && end.pending->connection.mode() != kImmediate) {  // of an earlier run
+    if (awaits_its_values(end) && !end.staged &&
+        end.pending->connection.mode() != kImmediate) {  // of an earlier run
       end.staged = staged_json(mirror, end);
       end.staged->erase("activation");
       end.staged_salvo = end.pending->salvo;
@@ -68,7 +74,8 @@ void restore_staged(Mirror& mirror, std::string_view text) {
   for (End& end : mirror.ends()) {
     restore_late_starts(mirror, end, all.as_object());
     const boost::json::value* kept = all.as_object().if_contains(end.id);
-    if (kept == nullptr || end.pending || kept->at("after").as_string() != end.last_activation()) continue;
+    if (kept == nullptr || awaits_its_values(end) || kept->at("after").as_string() != end.last_activation())
+      continue;
     try {
       end.staged = apply_patch(mirror, end, as_patch(mirror, end, kept->at("staged"))).staged;
       end.copied.emplace(0, end.last_activation());

@@ -96,29 +96,6 @@ Offer merge_file(const Mirror& mirror, const End& end, const Field& given, json:
   return offer;
 }
 
-Activation read_activation(const Field& asked) {
-  const json::object& given = asked.object();
-  Activation activation{.given = true};
-  for (const auto& field : given) {
-    if (field.key() != "mode" && field.key() != "requested_time") refuse_key(field.key(), "activation");
-  }
-  const Field mode = asked["mode"];
-  activation.mode = text_of(mode.json());
-  mode.require(mode.is_null() || activation.mode == kImmediate || activation.mode == kAbsolute ||
-                   activation.mode == kRelative,
-               "null, activate_immediate, activate_scheduled_absolute or activate_scheduled_relative");
-  const json::value* requested = given.if_contains("requested_time");
-  const bool timed = requested != nullptr && !requested->is_null();
-  if (!timed && !activation.scheduled()) return activation;
-  const std::string text = timed ? text_of(*requested) : "";
-  const std::optional<PlantTime> time = nmos::parse_tai(text);
-  if (!time || time->time_since_epoch() > kFurthest || text.size() > 32)
-    throw BadRequest("activation.requested_time must be SECONDS:NANOSECONDS, and under 100 years");
-  if (activation.scheduled()) activation.requested_time = text;
-  activation.time = *time;
-  return activation;
-}
-
 // A sender of the fabric is routed by its id, whatever the file says. So when only one of the two is
 // replaced, the one that is left over from the last connection has to go.
 void drop_leftover(Mirror& mirror, const json::object& patch, json::object& staged) {
@@ -224,6 +201,29 @@ std::uint32_t port_at_stated_host(const Mirror& mirror, const End& sender, int i
 }
 
 }  // namespace
+
+Activation read_activation(const Field& asked) {
+  const json::object& given = asked.object();
+  Activation activation{.given = true};
+  for (const auto& field : given) {
+    if (field.key() != "mode" && field.key() != "requested_time") refuse_key(field.key(), "activation");
+  }
+  const Field mode = asked["mode"];
+  activation.mode = text_of(mode.json());
+  mode.require(mode.is_null() || activation.mode == kImmediate || activation.mode == kAbsolute ||
+                   activation.mode == kRelative,
+               "null, activate_immediate, activate_scheduled_absolute or activate_scheduled_relative");
+  const json::value* requested = given.if_contains("requested_time");
+  const bool timed = requested != nullptr && !requested->is_null();
+  if (!timed && !activation.scheduled()) return activation;
+  const std::string text = timed ? text_of(*requested) : "";
+  const std::optional<PlantTime> time = nmos::parse_tai(text);
+  if (!time || time->time_since_epoch() > kFurthest || text.size() > 32)
+    throw BadRequest("activation.requested_time must be SECONDS:NANOSECONDS, and under 100 years");
+  if (activation.scheduled()) activation.requested_time = text;
+  activation.time = *time;
+  return activation;
+}
 
 Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
   const json::object& changes = Field(patch, "a patch").object();

@@ -3,6 +3,7 @@
 
 #include <boost/json/array.hpp>
 
+#include "web/api/field.h"
 #include "web/nmos_node/mirror.h"
 
 namespace fabric::nmos_node {
@@ -36,6 +37,7 @@ boost::json::object staged_json(const Mirror& mirror, const End& end);
 boost::json::object activation_json(const Record& record);
 
 // These change nothing, and throw BadRequest with the cause.
+Activation read_activation(const api::Field& asked);
 Patched apply_patch(Mirror& mirror, const End& end, const boost::json::value& patch);
 pb::Connection resolve(const Mirror& mirror, const End& end, const Patched& patched);
 void check_networks(const Plant& plant, const pb::Connection& connection);

@@ -51,7 +51,7 @@ std::vector<Copy> read_copies(std::string_view text, const Format& format) {
     if (&media != &*first && (first->duplicates.empty() || media.duplicates != first->duplicates)) continue;
     const Plane plane = plane_of_leg(place++);
     if (media.address.port == 0 || copies.size() >= std::size(kPlanes)) continue;
-    if (const Format offered = format_of(media, format.rate); !can_feed(offered, format)) {
+    if (const Format offered = format_offered(media, format); !can_feed(offered, format)) {
       throw SdpError(fmt::format("{} offers {}, but this takes {}", copies.empty() ? "it" : "its second leg",
                                  describe(offered), describe(format)));
     }

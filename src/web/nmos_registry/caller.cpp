@@ -10,6 +10,7 @@
 #include "web/api/json_text.h"
 #include "web/nmos/ids.h"
 #include "web/nmos_node/activation.h"
+#include "web/nmos_registry/timing.h"
 
 namespace fabric::nmos {
 namespace {
@@ -19,7 +20,6 @@ namespace json = boost::json;
 constexpr std::size_t kMaxSdpBytes = 64 << 10;
 constexpr std::size_t kMaxQuotedBytes = 200;
 constexpr int kLocked = 423;
-constexpr Nanos kLongestQuestion = 1s;  // so that a network that is down does not pile up connections
 
 bool succeeded(const http::Result& result) { return result.response && result.response->status / 100 == 2; }
 
@@ -142,7 +142,7 @@ void Caller::find_api(const ForwardedRequest& forwarded) {
   for (const std::string& api : apis) {
     WebCall question{.href = api,
                      .request = {.method = "GET"},
-                     .deadline = std::min(forwarded.deadline, Steady::now() + kLongestQuestion)};
+                     .deadline = std::min(forwarded.deadline, Steady::now() + timing::kLongestQuestion)};
     send_call(worker_.context(), std::move(question),
               [this, forwarded, api, unanswered](const http::Result& result) {
                 const bool works = result.response && result.response->status < 500;

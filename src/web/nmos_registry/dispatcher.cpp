@@ -3,13 +3,10 @@
 #include "control/timing.h"
 #include "web/nmos_node/keys.h"
 #include "web/nmos_registry/third_parties.h"
+#include "web/nmos_registry/timing.h"
 
 namespace fabric::nmos {
 namespace {
-
-constexpr Nanos kLook = 20ms;
-constexpr Nanos kLastAnswer = 1s;        // after its instant
-constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, as after a change of leader
 
 constexpr const char* kMayHaveCut = "; it may have cut all the same";
 constexpr const char* kSalvoStopped = "all routes were required, and another was refused";
@@ -21,10 +18,6 @@ constexpr Nanos kLastWord =
     400ms;  // before its frame: until then, a take is kept in case its successor is stopped
 constexpr Nanos kTimeToStop = 100ms;  // and two round trips; with less, the rest would cut and be put back
 
-// Together they are shorter than an election and a successor's delivery of a newer take.
-constexpr Nanos kHeardQuorum = 200ms;
-constexpr Nanos kAllowed = 100ms;
-
 // Devices that hang may use up the shared calls, but never another's own.
 constexpr std::size_t kOwnCalls = 8;
 constexpr std::size_t kCallsEach = 128;
@@ -34,7 +27,6 @@ constexpr std::size_t kMaxCalls = 768;
 constexpr std::size_t kCallsToStrays = 16;
 constexpr int kTriesOfAStray = 10;
 constexpr std::size_t kRecentTakes = 20'000;
-constexpr Nanos kLongestPause = 10min;  // after which a device has closed a paused leader's connection
 
 // The next take that shares the first one's frame and has not been withdrawn, or null.
 const stored::Order* next_on_its_frame(const stored::Routing& routing) {
@@ -65,16 +57,16 @@ SteadyTime Dispatcher::poll() {
   const std::set<std::string>& awaiting = ledger_.awaiting_orders();
   const bool has_work = !awaiting.empty() || !strays_.empty();
   if (context_.steady() < next_look_ && has_work) return next_look_;
-  next_look_ = context_.steady() + kLook;
+  next_look_ = context_.steady() + timing::kDispatchLook;
   const bool leads = context_.log->leading() && context_.in_service();
   std::erase_if(attempts_, [&](const auto& each) {
     return !each.second.busy && (!context_.log->leading() || !awaiting.contains(each.first));
   });
   if (!has_work || !leads) return SteadyTime::max();
-  if (!context_.log->has_quorum(context_.now, kHeardQuorum + context_.transit.longest_round_trip()))
+  if (!context_.log->has_quorum(context_.now, timing::kHeardQuorum + context_.transit.longest_round_trip()))
     return next_look_;
   if (!caller_) caller_ = std::make_unique<Caller>(own_access_);
-  caller_->allow_for(kAllowed);
+  caller_->allow_for(timing::kCallsAllowed);
   stops_.reset();
   for (const std::string& id : awaiting) consider(*ledger_.find_or_departed(id));
   std::erase_if(strays_, [&](const auto& each) {
@@ -89,7 +81,7 @@ void Dispatcher::note_change_of_leader() {
   for (const std::string& id : ledger_.awaiting_orders()) {
     const stored::Order& order = ledger_.find_or_departed(id)->routing().waiting(0);
     if (time_of(order) <= context_.time() + timing::kRelayLead)
-      left_by_leaders_[{id, order.sender()}] = context_.steady() + kLongestPause;
+      left_by_leaders_[{id, order.sender()}] = context_.steady() + timing::kLongestLeaderPause;
   }
 }
 
@@ -130,7 +122,7 @@ void Dispatcher::forget_stray(const std::string& receiver) {
 // is put right only if it has gone to the sender of a take that a leader left unfinished, and only once.
 void Dispatcher::put_right(const stored::Resource& receiver, Stray& stray) {
   if (stray.halt || context_.steady() < stray.next_try || calls_to_strays_ >= kCallsToStrays) return;
-  stray.next_try = context_.steady() + kLastAnswer;
+  stray.next_try = context_.steady() + timing::kLastAnswer;
   stored::Order last = receiver.routing().delivered();
   const bool has_next = attempts_.contains(receiver.id()) && attempts_.at(receiver.id()).salvo != 0;
   if (has_next || stray.salvo != last.salvo() || !renew(context_, ledger_, *names_, last).empty()) return;
@@ -173,7 +165,7 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   const PlantTime now = context_.time();
   const PlantTime held = time_of(routing.delivered());
   const bool overtaken = time_of(order) < held;
-  if (now + timing::kRelayLead < time_of(order) || (!overtaken && now < held + kLook)) return;
+  if (now + timing::kRelayLead < time_of(order) || (!overtaken && now < held + timing::kDispatchLook)) return;
   Attempt& attempt = attempts_[receiver.id()];
   if (attempt.busy && attempt.halt && order.withdrawn() && order.salvo() == attempt.salvo)
     *attempt.halt = true;
@@ -199,7 +191,7 @@ void Dispatcher::consider(const stored::Resource& receiver) {
   const bool is_final = is_away && !attempt.may_have_it &&
                         !left_by_leaders_.contains({receiver.id(), order.sender()}) &&
                         is_too_late_to_repeat(order, 0ns) && stops_all(order, {});
-  if (is_final || now > time_of(order) + kLastAnswer)
+  if (is_final || now > time_of(order) + timing::kLastAnswer)
     conclude(order, attempt, obstacle + (attempt.may_have_it ? kMayHaveCut : ""));
 }
 
@@ -262,7 +254,8 @@ void Dispatcher::call(const stored::Resource& receiver, const stored::Order& ord
   ++calls_to_[servers];
   attempt.busy = true;
   attempt.called = context_.steady();
-  const Nanos patience = std::max(time_of(order) + kLastAnswer - context_.time(), kLeastPatience);
+  const Nanos patience =
+      std::max(time_of(order) + timing::kLastAnswer - context_.time(), timing::kLeastPatience);
   const stored::Order& last = receiver.routing().delivered();
   const bool is_over = has_spoken_since(receiver, last) && plays(receiver, last);
   const Earlier earlier{last, !is_over && context_.time() < time_of(last) + kGiveUp};
@@ -290,7 +283,7 @@ void Dispatcher::on_called(const stored::Order& order, const Called& called) {
   const bool is_final = called.refused && is_too_late_to_repeat(order, context_.steady() - attempt.called) &&
                         stops_all(order, {});
   if (!context_.log->leading() ||
-      (called.worth_repeating && !is_final && context_.time() < time_of(order) + kLastAnswer))
+      (called.worth_repeating && !is_final && context_.time() < time_of(order) + timing::kLastAnswer))
     return;
   conclude(order, attempt, called.failure + (attempt.may_have_it ? kMayHaveCut : ""));
 }
@@ -321,7 +314,7 @@ void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const st
 bool Dispatcher::is_too_late_to_repeat(const stored::Order& order, Nanos took) const {
   const auto salvo = context_.state.history().record(order.salvo());
   const Nanos notice = salvo ? time_of(order) - salvo->result.asked : 0ns;
-  const Nanos next_answer = kLook + took + took / 4;  // no device is equally quick each time
+  const Nanos next_answer = timing::kDispatchLook + took + took / 4;  // no device is equally quick each time
   return time_of(order) - context_.time() <=
          std::max(std::min(kLastRefusal, notice / 2), next_answer + time_to_stop());
 }

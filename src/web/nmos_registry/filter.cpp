@@ -29,11 +29,12 @@ Filter::Filter(Test test, std::string_view path, std::string value)
       mark_(Leaves::mark_of(path_, value_)) {}
 
 // NOLINTBEGIN(misc-no-recursion): RQL is refused beyond a small depth
-bool Filter::matches(const Leaves& resource) const {
-  const auto holds = [&](const Filter& part) { return part.matches(resource); };
+bool Filter::matches(const Leaves& resource, const Strings& strings) const {
+  const auto holds = [&](const Filter& part) { return part.matches(resource, strings); };
   if (test_ == Test::all) return std::ranges::all_of(parts_, holds);
   if (test_ == Test::any) return std::ranges::any_of(parts_, holds);
   if (test_ == Test::none) return std::ranges::none_of(parts_, holds);
+  if (const auto text = strings ? strings(path_) : std::nullopt) return passes(*text, Leaves::Type::string);
   if (test_ == Test::equal && !resource.may_have(mark_) && !respelt_) return false;
   return resource.any_at(path_, std::bind_front(&Filter::passes, this));
 }

@@ -1,6 +1,7 @@
 // Basic queries and RQL, as one tree of tests on a resource's JSON.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/time/instant.h"
@@ -19,7 +20,9 @@ class Filter {
   // Holds if any value at the dotted `path` passes, in whatever arrays lie on the way.
   Filter(Test test, std::string_view path, std::string value);
 
-  bool matches(const Leaves& resource) const;
+  // `strings` may give a path's one value, in place of the resource's own.
+  using Strings = std::function<std::optional<std::string>(PathKey)>;
+  bool matches(const Leaves& resource, const Strings& strings = nullptr) const;
 
  private:
   bool passes(std::string_view text, Leaves::Type type) const;

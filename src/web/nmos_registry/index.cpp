@@ -1,24 +1,7 @@
 #include "web/nmos_registry/index.h"
 
-#include <boost/json.hpp>
-
 namespace fabric::nmos {
 namespace {
-
-namespace json = boost::json;
-
-// Most resources fit on the stack.
-class Parsed {
- public:
-  explicit Parsed(const stored::Resource& resource) : value(json::parse(resource.json(), &memory_)) {}
-
- private:
-  unsigned char room_[8192];
-  json::monotonic_resource memory_{room_};
-
- public:
-  json::value value;
-};
 
 // Takes the first `limit` that fit, and returns the stamp of the next one, if there is one.
 template <class Iterator, class Fits>
@@ -34,53 +17,48 @@ std::optional<Stamp> gather(Iterator at, Iterator end, const Fits& fits, std::si
 
 }  // namespace
 
-Item::Item(Record stored) : record(std::move(stored)), leaves(Parsed(*record).value, record->json()) {}
-
-bool Item::fits(const Query& query) const {
-  return query.filter.matches(leaves) && record->minor() >= query.oldest;
-}
-
-void Item::append_to(std::string& text, Minor minor) const {
-  if (record->minor() <= minor) {
-    text += record->json();
-    return;
-  }
-  Parsed parsed(*record);
-  downgrade(kind_of(*record), minor, parsed.value.as_object());
-  text += json::serialize(parsed.value);
-}
-
-void Index::put(Record record) {
-  if (const ItemPtr held = find(record->id()); held && held->record->updated() == record->updated()) return;
-  const ItemPtr before = take(record->id());
-  const auto after = std::make_shared<const Item>(std::move(record));
-  Table& table = tables_[after->record->kind()];
-  table.by_creation[after->record->created()] = after;
-  table.by_update[after->record->updated()] = after;
-  by_id_[after->record->id()] = after;
-  if (before && before->record->kind() != after->record->kind()) {
+// Stamps mostly grow, so each is tried at the end first.
+void Index::put(const ItemPtr& item) {
+  const Item::Place& place = item->place;
+  const ItemPtr before = find(item->id());
+  if (before && before->place.updated == place.updated) return;
+  if (before) take(item->id());
+  Table& table = tables_[static_cast<std::size_t>(place.kind)];
+  table.by_creation.insert_or_assign(table.by_creation.end(), place.created, item);
+  table.by_update.insert_or_assign(table.by_update.end(), place.updated, item);
+  by_id_.emplace(item->id(), item);
+  if (before && before->place.kind != place.kind) {
     on_change_(before, nullptr);
-    on_change_(nullptr, after);
+    on_change_(nullptr, item);
   } else {
-    on_change_(before, after);
+    on_change_(before, item);
   }
 }
 
-void Index::remove(const std::string& id) {
+void Index::replace(const std::vector<ItemPtr>& items) {
+  by_id_.reserve(items.size());
+  for (const ItemPtr& item : items) put(item);
+  if (by_id_.size() == items.size()) return;
+  auto left_over = by_id_;
+  for (const ItemPtr& item : items) left_over.erase(item->id());
+  for (const auto& [id, item] : left_over) remove(id);
+}
+
+void Index::remove(std::string_view id) {
   if (const ItemPtr before = take(id)) on_change_(before, nullptr);
 }
 
-ItemPtr Index::take(const std::string& id) {
+ItemPtr Index::take(std::string_view id) {
   ItemPtr item = find(id);
   if (!item) return nullptr;
-  Table& table = tables_[item->record->kind()];
-  table.by_creation.erase(item->record->created());
-  table.by_update.erase(item->record->updated());
+  Table& table = tables_[static_cast<std::size_t>(item->place.kind)];
+  table.by_creation.erase(item->place.created);
+  table.by_update.erase(item->place.updated);
   by_id_.erase(id);
   return item;
 }
 
-ItemPtr Index::find(const std::string& id) const {
+ItemPtr Index::find(std::string_view id) const {
   const auto found = by_id_.find(id);
   return found == by_id_.end() ? nullptr : found->second;
 }
@@ -96,7 +74,7 @@ Page Index::page(const Query& query) const {
   }
   const std::set<std::string> family = relatives(query);
   const auto fits = [&](const Item& item) {
-    return (query.ancestry.id.empty() || family.contains(item.record->id())) && item.fits(query);
+    return (query.ancestry.id.empty() || family.contains(std::string(item.id()))) && item.fits(query);
   };
   const Table& table = tables_[static_cast<std::size_t>(query.kind)];
   const Ordered& order = paging.by_creation ? table.by_creation : table.by_update;
@@ -109,8 +87,8 @@ Page Index::page(const Query& query) const {
     return page;
   }
   if (gather(first, end, fits, paging.limit, page.items)) {
-    const stored::Resource& last = *page.items.back()->record;
-    page.until = paging.by_creation ? last.created() : last.updated();
+    const Item::Place& last = page.items.back()->place;
+    page.until = paging.by_creation ? last.created : last.updated;
   }
   std::ranges::reverse(page.items);
   return page;
@@ -121,8 +99,8 @@ std::set<std::string> Index::relatives(const Query& query) const {
   const PathKey parents = path_key("parents");
   std::multimap<std::string, std::string> steps;
   for (const auto& [stamp, item] : all(query.kind)) {
-    const std::string& child = item->record->id();
-    item->leaves.any_at(parents, [&](std::string_view parent, Leaves::Type) {
+    const std::string_view child = item->id();
+    item->leaves().any_at(parents, [&](std::string_view parent, Leaves::Type) {
       query.ancestry.type == "children" ? steps.emplace(parent, child) : steps.emplace(child, parent);
       return false;
     });

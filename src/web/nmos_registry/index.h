@@ -1,24 +1,12 @@
 // Every resource, registered or the plant's own, in the orders that queries page through.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "web/nmos_registry/query.h"
+#include "web/nmos_registry/item.h"
 
 namespace fabric::nmos {
-
-// Only the text is kept, since a tree of values takes several times the memory.
-struct Item {
-  explicit Item(Record stored);
-
-  Record record;
-  Leaves leaves;
-
-  bool fits(const Query& query) const;
-  void append_to(std::string& text, Minor minor) const;
-};
-
-using ItemPtr = std::shared_ptr<const Item>;
 
 struct Page {
   std::vector<const Item*> items;  // newest first
@@ -35,12 +23,14 @@ class Index {
 
   explicit Index(OnChange on_change) : on_change_(std::move(on_change)) {}
 
-  void put(Record record);
-  void remove(const std::string& id);
+  void put(const ItemPtr& item);
+  void put(Record record) { put(item_of(std::move(record))); }
+  void remove(std::string_view id);
+  void replace(const std::vector<ItemPtr>& items);  // all that it has
   void advance(Stamp clock) { clock_ = clock; }
 
   Stamp clock() const { return clock_; }  // whatever changes later gets a later stamp
-  ItemPtr find(const std::string& id) const;
+  ItemPtr find(std::string_view id) const;
   const Ordered& all(Kind kind) const { return tables_[static_cast<std::size_t>(kind)].by_creation; }
   Page page(const Query& query) const;
 
@@ -51,11 +41,11 @@ class Index {
   };
 
   std::set<std::string> relatives(const Query& query) const;
-  ItemPtr take(const std::string& id);
+  ItemPtr take(std::string_view id);
 
   OnChange on_change_;
   std::array<Table, kKinds.size()> tables_;
-  std::unordered_map<std::string_view, ItemPtr> by_id_;
+  boost::unordered_flat_map<std::string_view, ItemPtr, std::hash<std::string_view>> by_id_;
   Stamp clock_ = 0;
 };
 

@@ -16,7 +16,6 @@ class Leases {
   void hear(const std::string& node, SteadyTime now) { heard_[node] = now; }
   void forget(const std::string& node) { heard_.erase(node); }
   void clear() { heard_.clear(); }
-  bool empty() const { return heard_.empty(); }
 
   // Heartbeats may have gone unheard until now, so every node starts its period again.
   void note_deafness(SteadyTime now) { deaf_until_ = now; }

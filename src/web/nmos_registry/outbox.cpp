@@ -1,13 +1,12 @@
 #include "web/nmos_registry/outbox.h"
 
+#include "web/nmos_registry/timing.h"
+
 namespace fabric::nmos {
 namespace {
 
 constexpr std::size_t kBatchBytes = 32 << 10;
 constexpr std::size_t kMaxQueuedBytes = 16 << 20;
-constexpr Nanos kPatience = 2s;  // a node gives a registry about 5 s before it tries the next
-constexpr Nanos kRepeat = 250ms;
-constexpr Nanos kOutboxPoll = 10ms;
 constexpr std::uint32_t kMostRemoved = 128;  // by one change: about 2 ms of work
 
 }  // namespace
@@ -33,7 +32,7 @@ void Outbox::submit(stored::Change change, OnVerdict done) {
   if (!is_sound(change)) return done({400, "the change cannot be applied"});
   if (queued_bytes_ + bytes > kMaxQueuedBytes) return done({503, "too many changes are waiting; try again"});
   queued_bytes_ += bytes;
-  queued_.push_back({std::move(change), std::move(done), bytes, context_.steady() + kPatience});
+  queued_.push_back({std::move(change), std::move(done), bytes, context_.steady() + timing::kOutboxPatience});
 }
 
 void Outbox::on_applied(const stored::Batch& batch, const std::vector<Verdict>& verdicts) {
@@ -65,7 +64,7 @@ SteadyTime Outbox::poll() {
       send(lane, *leader);
     busy = busy || !lane.sent.empty();
   }
-  return busy || !queued_.empty() ? now + kOutboxPoll : SteadyTime::max();
+  return busy || !queued_.empty() ? now + timing::kOutboxPoll : SteadyTime::max();
 }
 
 void Outbox::gather(Lane& lane) {
@@ -82,12 +81,12 @@ void Outbox::gather(Lane& lane) {
   }
   lane.batch = batch.SerializeAsString();
   lane.sent_to.reset();
-  lane.deadline = context_.steady() + kPatience;
+  lane.deadline = context_.steady() + timing::kOutboxPatience;
 }
 
 void Outbox::send(Lane& lane, log::Replica leader) {
   lane.sent_to = leader;
-  lane.repeat_at = context_.steady() + kRepeat;
+  lane.repeat_at = context_.steady() + timing::kOutboxRepeat;
   if (leader == context_.self) return propose(lane.batch);
   stored::Gossip gossip;
   gossip.set_batch(lane.batch);

@@ -30,7 +30,7 @@ std::optional<FlowId> OwnNames::flow(const std::string& name, const std::string&
 
 std::optional<FlowId> OwnNames::flow_in_any_case(const std::string& name, const std::string& essence) const {
   return find_flow(plant(), name, essence,
-                   [this](const std::string& source) { return tables().sources.find(source); });
+                   [this](const std::string& source) { return sources_.find(source); });
 }
 
 std::string OwnNames::name_of(FlowId id, const std::string& essence) const {
@@ -45,13 +45,6 @@ FlowId OwnNames::flow_of_sender(const std::string& id) const {
   });
   const auto found = senders_.find(id);
   return found == senders_.end() ? kNoFlow : found->second;
-}
-
-const OwnNames::Tables& OwnNames::tables() const {
-  std::call_once(tables_made_, [this] {
-    tables_.emplace(Tables{{"source", plant().source_ids}, {"destination", plant().destination_ids}});
-  });
-  return *tables_;  // NOLINT(bugprone-unchecked-optional-access): made above
 }
 
 }  // namespace fabric::nmos

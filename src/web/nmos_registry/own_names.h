@@ -25,19 +25,12 @@ class OwnNames {
   FlowId flow_of_sender(const std::string& id) const;  // or kNoFlow
 
   // Whether a request that has this name would go to one of the plant's destinations.
-  bool is_destination(const std::string& name) const { return tables().destinations.find(name).has_value(); }
+  bool is_destination(const std::string& name) const { return destinations_.find(name).has_value(); }
 
  private:
-  struct Tables {
-    api::NameIndex sources;
-    api::NameIndex destinations;
-  };
-
-  const Tables& tables() const;
-
   const Resources resources_;
-  mutable std::once_flag tables_made_;
-  mutable std::optional<Tables> tables_;
+  const api::NameIndex sources_{"source", plant().source_ids};
+  const api::NameIndex destinations_{"destination", plant().destination_ids};
   mutable std::once_flag senders_made_;
   mutable std::unordered_map<std::string, FlowId> senders_;
 };

@@ -8,7 +8,7 @@
 namespace fabric::nmos {
 namespace {
 
-Record make_record(Kind kind, const boost::json::object& json, Stamp created, Stamp updated) {
+ItemPtr whole_item(Kind kind, const boost::json::object& json, Stamp created, Stamp updated) {
   auto record = std::make_shared<stored::Resource>();
   record->set_kind(static_cast<std::uint32_t>(kind));
   record->set_minor(kNewestMinor);
@@ -16,7 +16,7 @@ Record make_record(Kind kind, const boost::json::object& json, Stamp created, St
   record->set_json(boost::json::serialize(json).c_str());  // a copy, which has no spare room
   record->set_created(created);
   record->set_updated(updated);
-  return record;
+  return item_of(std::move(record));
 }
 
 PlantTime version(Stamp stamp) { return PlantTime{Nanos{stamp}}; }
@@ -24,9 +24,8 @@ PlantTime version(Stamp stamp) { return PlantTime{Nanos{stamp}}; }
 // As its node shows it: by the last IS-05 activation that still holds, or else by the flow alone.
 Subscription subscription_of(const Resources& resources, const Switched& switched, std::size_t level) {
   const Plant& plant = resources.plant();
-  const FlowId flow = switched.timeline.base[level];
+  const FlowId flow = whole_flow(switched.timeline.base[level]);
   Subscription shown{is_flow(flow), is_flow(flow) ? resources.sender_id(flow) : ""};
-  if (switched.settings.empty()) return shown;
   const SettingPtr own =
       find_setting(switched.settings, nmos_node::receiver_key(plant, {switched.destination, level}));
   if (!own) return shown;
@@ -102,24 +101,22 @@ std::uint64_t description_of(const Resources& resources) {
 
 // Stamps need only be unique within a kind.
 void OwnResources::list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
-                        const registry::Settings& settings, const RecordSink& sink) {
+                        const registry::Settings& settings, const ItemSink& sink) {
   const Plant& plant = resources_.plant();
-  const auto add = [&](Kind kind, Stamp stamp, const boost::json::object& json) {
-    sink(make_record(kind, json, stamp, stamp));
-  };
+  last_cuts_.assign(plant.processes.size(), {});
   firsts_.assign(plant.processes.size(), std::nullopt);
   for (const ProcessId id : present(plant.processes)) {
     const stored::Absence* absence = find_absence(ledger.head, plant.processes[id].name);
     if (plant.processes[id].role != Role::node || (absence != nullptr && absence->gone())) continue;
     const Stamp first = absence != nullptr ? absence->returned() : ledger.head.described() - kOwnStamps + 1;
     firsts_[id] = first;
-    add(Kind::node, first + id, resources_.node(id, {}));
-    add(Kind::device, first + id, resources_.device(id, {}));
+    sink(whole_item(Kind::node, resources_.node(id, {}), first + id, first + id));
+    renewed_.insert(id);
   }
   for (const FlowId id : present(plant.flows)) {
     const std::optional<Stamp> first = firsts_[plant.flows[id].node];
     if (!first) continue;
-    add(Kind::source, *first + id, resources_.source(id, {}));
+    sink(stencils_.item({Kind::source, kNewestMinor, *first + id, *first + id}, {id}));
     if (id < ledger.senders.size() && ledger.senders[id]) {
       list_sender(*ledger.senders[id], sink);
     } else {
@@ -136,38 +133,65 @@ void OwnResources::list(const Ledger::Contents& ledger, const registry::Timeline
     list_receivers(switch_of(plant, id, *timelines[id], settings, switched), sink);
     next += std::ssize(plant.destinations[id].levels);
   }
+  list_renewed_devices(sink);
 }
 
-void OwnResources::list_sender(const stored::OwnSender& sender, const RecordSink& sink) const {
+void OwnResources::list_renewed_devices(const ItemSink& sink) {
+  for (const ProcessId node : std::exchange(renewed_, {})) {
+    const Stamp created = firsts_[node].value_or(0) + node;
+    const AudioCut& cut = last_cuts_[node];
+    sink(whole_item(Kind::device, resources_.device(node, cut.due), created, std::max(created, cut.stamp)));
+  }
+}
+
+void OwnResources::list_sender(const stored::OwnSender& sender, const ItemSink& sink) {
   if (sender.flow() >= resources_.plant().flows.size() || resources_.plant().flows[sender.flow()].removed)
     return;
   const std::optional<Stamp> first = firsts_[resources_.plant().flows[sender.flow()].node];
   if (!first) return;
   const Stamp created = *first + sender.flow();
   const stored::OwnSender::Picture& picture = sender.picture();
+  if (!sender.has_picture() && sender.version() == 0 && !sender.active()) {
+    sink(stencils_.item({Kind::flow, kNewestMinor, created, created}, {sender.flow()}));
+    sink(stencils_.item({Kind::sender, kNewestMinor, created, std::max(created, sender.updated())},
+                        {sender.flow()}));
+    return;
+  }
   const SparePicture spare{{.colorimetry = picture.colorimetry(),
                             .transfer = picture.transfer(),
                             .segmented = picture.segmented()},
                            picture.revision(),
                            version(picture.since())};
-  sink(make_record(Kind::flow, resources_.flow(sender.flow(), spare), created,
-                   std::max(created, picture.updated())));
-  sink(make_record(
+  sink(whole_item(Kind::flow, resources_.flow(sender.flow(), spare), created,
+                  std::max(created, picture.updated())));
+  sink(whole_item(
       Kind::sender,
       resources_.sender(sender.flow(), version(sender.version()), {sender.active(), sender.peer()}), created,
       std::max(created, sender.updated())));
 }
 
-void OwnResources::list_receivers(const Switched& switched, const RecordSink& sink) const {
-  const std::optional<Stamp> first = firsts_[resources_.plant().destinations[switched.destination].node];
+void OwnResources::list_receivers(const Switched& switched, const ItemSink& sink) {
+  const Destination& destination = resources_.plant().destinations[switched.destination];
+  const std::optional<Stamp> first = firsts_[destination.node];
   if (!first) return;
+  if (has_sound(destination)) {
+    AudioCut& last = last_cuts_[destination.node];
+    last = {std::max(last.due, switched.timeline.cut), std::max(last.stamp, switched.stamp)};
+    renewed_.insert(destination.node);
+  }
   for (std::size_t level = 0; level < switched.timeline.base.size(); ++level) {
     const Stamp created = *first + receivers_before_[switched.destination] + static_cast<Stamp>(level);
     const Stamp updated = std::max(created, switched.stamp + static_cast<Stamp>(level));
-    sink(make_record(Kind::receiver,
-                     resources_.receiver({switched.destination, level}, switched.timeline.cut,
-                                         subscription_of(resources_, switched, level)),
-                     created, updated));
+    if (switched.settings.empty()) {
+      sink(stencils_.item(
+          {Kind::receiver, kNewestMinor, created, updated},
+          {whole_flow(switched.timeline.base[level]), {switched.destination, level}, switched.timeline.cut}));
+      continue;
+    }
+    sink(whole_item(Kind::receiver,
+                    resources_.receiver({switched.destination, level}, switched.timeline.cut,
+                                        subscription_of(resources_, switched, level)),
+                    created, updated));
   }
 }
 

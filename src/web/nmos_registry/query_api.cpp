@@ -16,9 +16,8 @@ std::string stamp_text(Stamp stamp) { return tai_text(PlantTime{Nanos{stamp}}); 
 
 web::Response write_page(const Page& page, const Query& query, const std::string& url) {
   web::Response response;
-  std::size_t bytes = 2;
-  for (const Item* item : page.items) bytes += item->record->json().size() + 1;
-  response.body.reserve(bytes);
+  constexpr std::size_t kUsualBytes = 1024;
+  response.body.reserve(kUsualBytes * page.items.size());
   for (const Item* item : page.items)
     item->append_to(response.body += response.body.empty() ? '[' : ',', query.minor);
   response.body += page.items.empty() ? "[]" : "]";
@@ -37,15 +36,14 @@ web::Response write_page(const Page& page, const Query& query, const std::string
 std::string base_of(Minor minor) { return "/x-nmos/query/" + version_name(minor); }
 
 web::Response write_item(const ItemPtr& item, const Query& query) {
-  if (!item || kind_of(*item->record) != query.kind)
+  if (!item || item->place.kind != query.kind)
     return error_response(404, fmt::format("there is no such {}", singular(query.kind)));
-  const stored::Resource& held = *item->record;
+  const Minor held = item->place.minor;
   web::Response response;
-  if (held.minor() < query.oldest) {
+  if (held < query.oldest) {
     response = error_response(
-        409, fmt::format("it is registered under {}; add query.downgrade", version_name(held.minor())));
-    response.headers["location"] =
-        fmt::format("{}/{}/{}", base_of(held.minor()), plural(query.kind), held.id());
+        409, fmt::format("it is registered under {}; add query.downgrade", version_name(held)));
+    response.headers["location"] = fmt::format("{}/{}/{}", base_of(held), plural(query.kind), item->id());
   } else {
     item->append_to(response.body, query.minor);
   }

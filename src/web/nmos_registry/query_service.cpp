@@ -1,7 +1,6 @@
 #include "web/nmos_registry/query_service.h"
 
 #include <boost/asio/post.hpp>
-#include <unordered_set>
 
 #include "host/runtime/priority.h"
 
@@ -13,10 +12,8 @@ constexpr std::size_t kMaxWork = 512;
 
 }  // namespace
 
-QueryService::QueryService(const Resources& resources, std::uint64_t seed)
-    : own_(resources),
-      subscriptions_(seed),
-      index_(std::bind_front(&Subscriptions::on_change, &subscriptions_)) {
+QueryService::QueryService(std::uint64_t seed)
+    : subscriptions_(seed), index_(std::bind_front(&Subscriptions::on_change, &subscriptions_)) {
   post(runtime::run_in_background);
 }
 
@@ -24,20 +21,16 @@ void QueryService::replace(const Resources& resources, Ledger::Contents ledger, 
                            registry::Settings settings) {
   post([this, resources, ledger = std::move(ledger), timelines = std::move(timelines),
         settings = std::move(settings)] {
-    own_ = OwnResources(resources);
-    std::unordered_set<std::string> left_over;
-    for (const Kind kind : kKinds) {
-      for (const auto& [stamp, item] : index_.all(kind)) left_over.insert(item->record->id());
-    }
-    const auto keep = [&](Record record) {
-      left_over.erase(record->id());
-      index_.put(std::move(record));
-    };
-    own_.list(ledger, timelines, settings, keep);
+    std::vector<ItemPtr> items;
+    own_ = std::make_unique<OwnResources>(resources);
+    own_->list(ledger, timelines, settings, [&](ItemPtr item) { items.push_back(std::move(item)); });
     for (std::size_t i = 0; i < ledger.records.size(); ++i) {
-      if (ledger.records[i]) keep(ledger.records[i]);
+      const Record& record = ledger.records[i];
+      if (!record) continue;
+      const ItemPtr held = index_.find(record->id());
+      items.push_back(held && held->place.updated == record->updated() ? held : item_of(record));
     }
-    for (const std::string& id : left_over) index_.remove(id);
+    index_.replace(items);
     index_.advance(ledger.head.clock());
   });
 }
@@ -45,15 +38,17 @@ void QueryService::replace(const Resources& resources, Ledger::Contents ledger, 
 void QueryService::update(News news, Stamp clock) {
   news_waiting_ += news.size();
   post([this, news = std::move(news), clock] {
+    const ItemSink put = [this](const ItemPtr& item) { index_.put(item); };
     for (const auto& each : news) {
       if (const auto* registered = std::get_if<Registered>(&each)) {
         registered->gone ? index_.remove(registered->record->id()) : index_.put(registered->record);
       } else if (const auto* sender = std::get_if<OwnSender>(&each)) {
-        own_.list_sender(**sender, std::bind_front(&Index::put, &index_));
+        own_->list_sender(**sender, put);
       } else {
-        own_.list_receivers(std::get<Switched>(each), std::bind_front(&Index::put, &index_));
+        own_->list_receivers(std::get<Switched>(each), put);
       }
     }
+    own_->list_renewed_devices(put);
     index_.advance(clock);
     news_waiting_ -= news.size();
   });

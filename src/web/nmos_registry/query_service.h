@@ -24,7 +24,7 @@ class QueryService {
  public:
   using Work = std::function<void(QueryService&)>;
 
-  QueryService(const Resources& resources, std::uint64_t seed);
+  explicit QueryService(std::uint64_t seed);
   ~QueryService() { worker_.stop(); }
 
   void replace(const Resources& resources, Ledger::Contents ledger, registry::Timelines timelines,
@@ -49,7 +49,7 @@ class QueryService {
 
   runtime::Worker worker_{"nmos-queries"};
   boost::asio::steady_timer timer_{worker_.context()};
-  OwnResources own_;
+  std::unique_ptr<OwnResources> own_;  // from the first `replace`, which comes before any news
   Subscriptions subscriptions_;
   Index index_;
   std::atomic<std::size_t> news_waiting_ = 0;

@@ -4,12 +4,10 @@
 #include "control/timing.h"
 #include "registry/planning/spare_streams.h"
 #include "web/nmos_registry/receiver_rows.h"
+#include "web/nmos_registry/timing.h"
 
 namespace fabric::nmos {
 namespace {
-
-constexpr Nanos kRound = 100ms;  // of gossip and collection
-constexpr Nanos kDeaf = 1s;      // longer than an election
 
 std::vector<stored::Order> add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
   std::vector<stored::Order> orders;
@@ -72,7 +70,7 @@ void Registrar::on_machine(std::function<void()> task) {
   });
 }
 
-// A trespass is kept out of the log, where a replica of 0.2.0 would apply it.
+// A trespass is refused without an entry in the log, once this replica knows that it is current.
 void Registrar::change(stored::Change change, OnVerdict done) {
   on_machine([this, change = std::move(change), done = std::move(done)]() mutable {
     if (!ledger_.trespasses(change)) return outbox_.submit(std::move(change), std::move(done));
@@ -136,8 +134,7 @@ void Registrar::consult(QueryService::Work work, OnVerdict refuse) {
       if (verdict.status != 200) return refuse(verdict);
       if (!context_.same_plant() || ledger_.head().described() == 0) return refuse(no_quorum());
       if (nodes_.is_behind()) return refuse({503, "a silent node has yet to be dropped; ask again shortly"});
-      if (!query_service_)
-        query_service_ = std::make_unique<QueryService>(names_->resources(), context_.io.random());
+      if (!query_service_) query_service_ = std::make_unique<QueryService>(context_.io.random());
       brief_library();
       const auto dated = [work, epoch = context_.era().epoch](QueryService& service) {
         service.epoch = epoch;
@@ -259,7 +256,7 @@ void Registrar::on_message(std::string_view message) {
 SteadyTime Registrar::poll() {
   const bool described = ledger_.head().described() != 0;
   if (context_.steady() >= next_round_) {
-    next_round_ = context_.steady() + kRound;
+    next_round_ = context_.steady() + timing::kRegistrarRound;
     watch_quorum();
     nodes_.watch_leader();
     if (query_service_ && !(described_ && described) && context_.in_service() &&
@@ -278,10 +275,10 @@ SteadyTime Registrar::poll() {
 // Subscribers are sent away by a replica that may be behind, so that they find one that is not.
 void Registrar::watch_quorum() {
   const SteadyTime now = context_.steady();
-  if (now - last_quorum_ > kDeaf) leases_.note_deafness(now);
+  if (now - last_quorum_ > timing::kRegistrarDeaf) leases_.note_deafness(now);
   if (context_.log->has_quorum(context_.now, timing::kQuorumAge)) {
     last_quorum_ = now;
-  } else if (query_service_ && now - last_quorum_ > kDeaf) {
+  } else if (query_service_ && now - last_quorum_ > timing::kRegistrarDeaf) {
     query_service_->consult([](QueryService& service) { service.subscriptions().hang_up(); });
   }
 }

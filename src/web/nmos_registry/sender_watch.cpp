@@ -2,18 +2,15 @@
 
 #include "web/nmos_node/keys.h"
 #include "web/nmos_registry/own_resources.h"
+#include "web/nmos_registry/timing.h"
 
 namespace fabric::nmos {
-namespace {
-
-constexpr Nanos kRest = 2s;  // a change that was lost, or that a former leader missed, waits this long
-
-}  // namespace
 
 void SenderWatch::poll() {
-  if (!context_.in_service() || (context_.time() < next_look_ && next_look_ <= context_.time() + kRest))
+  if (!context_.in_service() ||
+      (context_.time() < next_look_ && next_look_ <= context_.time() + timing::kSenderWatchRest))
     return;
-  next_look_ = context_.time() + kRest;
+  next_look_ = context_.time() + timing::kSenderWatchRest;
   for (const Process& node : context_.plant.processes) {
     const SettingsByKey& settings = context_.state.settings().of(node.name).by_key;
     if (settings.empty()) continue;

@@ -8,6 +8,7 @@
 #include "web/api/field.h"
 #include "web/api/json_text.h"
 #include "web/api/router.h"
+#include "web/nmos_registry/timing.h"
 
 namespace fabric::nmos {
 namespace {
@@ -17,18 +18,17 @@ using api::Field;
 constexpr std::size_t kMaxSubscriptions = 1024;
 constexpr std::size_t kMaxSockets = 128;
 constexpr std::size_t kMaxTermsBytes = 16 << 10;
-constexpr std::size_t kGrainBytes = 4 << 20;
+constexpr std::size_t kLargestGrain = 32 << 20;         // within what common WebSocket clients accept
+constexpr std::size_t kBytesInLargeGrains = 128 << 20;  // of all sockets together
 constexpr std::int64_t kLongestPeriodMs = 3'600'000;
-constexpr auto kUnusedLife = 30s;
-constexpr auto kLookAgain = 5ms;
 
 }  // namespace
 
 void Subscriber::note(const ItemPtr& before, const ItemPtr& after) {
-  const std::string& id = (after ? after : before)->record->id();
+  const std::string_view id = (after ? after : before)->id();
   const auto known = by_id_.find(id);
   if (known == by_id_.end()) {
-    const auto change = changes_.insert(changes_.end(), {id, before, after});
+    const auto change = changes_.insert(changes_.end(), {std::string(id), before, after});
     by_id_.emplace(change->id, change);
     return;
   }
@@ -40,8 +40,18 @@ void Subscriber::note(const ItemPtr& before, const ItemPtr& after) {
   changes_.erase(change);
 }
 
-void Subscriber::send(std::string grain, Minor minor, Ticks::time_point next) {
-  for (; !changes_.empty() && grain.size() < kGrainBytes; changes_.pop_front()) {
+void Subscriber::size_grains(Ticks::time_point now, std::size_t most) {
+  if (!full_sent_ || !sent_.expired()) return;
+  grain_bytes_ = now > *full_sent_ + timing::kQuickGrain
+                     ? kGrainBytes
+                     : std::min(grain_bytes_ * (now < next_ ? 2 : 1), most);
+  full_sent_.reset();
+}
+
+void Subscriber::send(std::string grain, Minor minor, Ticks::time_point now, Ticks::duration period) {
+  constexpr std::size_t kUsualChangeBytes = 2048;
+  grain.reserve(std::min(grain_bytes_, changes_.size() * kUsualChangeBytes) + 2 * kUsualChangeBytes);
+  for (; !changes_.empty() && grain.size() < grain_bytes_; changes_.pop_front()) {
     const Change& change = changes_.front();
     grain.append(R"({"path":")").append(change.id) += '"';
     if (change.before) change.before->append_to(grain += R"(,"pre":)", minor);
@@ -52,7 +62,9 @@ void Subscriber::send(std::string grain, Minor minor, Ticks::time_point next) {
   grain.pop_back();
   const auto message = std::make_shared<const std::string>(std::move(grain += "]}}"));
   sent_ = message;
-  next_ = next;
+  next_ = now + period;
+  full_sent_ = waiting() ? std::optional(now) : std::nullopt;
+  if (!waiting()) grain_bytes_ = kGrainBytes;
   if (!stream_->send(message)) stream_.reset();
 }
 
@@ -177,7 +189,7 @@ void Subscriptions::hang_up() {
 void Subscriptions::on_change(const ItemPtr& before, const ItemPtr& after) {
   for (Entry& entry : entries_) {
     const Query& query = entry.terms.query;
-    if (entry.subscribers.empty() || query.kind != kind_of(*(after ? after : before)->record)) continue;
+    if (entry.subscribers.empty() || query.kind != (after ? after : before)->place.kind) continue;
     const ItemPtr was = before && before->fits(query) ? before : nullptr;
     const ItemPtr is = after && after->fits(query) ? after : nullptr;
     if (!was && !is) continue;
@@ -186,20 +198,25 @@ void Subscriptions::on_change(const ItemPtr& before, const ItemPtr& after) {
 }
 
 std::optional<Ticks::time_point> Subscriptions::flush(Ticks::time_point now, Stamp clock) {
+  std::size_t sockets = 1;
+  for (const Entry& entry : entries_)
+    sockets += std::ranges::count_if(entry.subscribers, &Subscriber::is_busy);
+  const std::size_t most = std::clamp(kBytesInLargeGrains / sockets, kGrainBytes, kLargestGrain);
   bool waiting = false;
   for (Entry& entry : entries_) {
     if (!entry.subscribers.empty()) entry.wanted = now;
     entry.subscribers.remove_if([](const Subscriber& subscriber) { return subscriber.closed(); });
     for (Subscriber& subscriber : entry.subscribers) {
+      subscriber.size_grains(now, most);
       if (subscriber.ready(now))
-        subscriber.send(open_grain(entry, clock), entry.terms.query.minor, now + entry.terms.period);
+        subscriber.send(open_grain(entry, clock), entry.terms.query.minor, now, entry.terms.period);
       waiting = waiting || subscriber.waiting();
     }
   }
   entries_.remove_if(
-      [now](const Entry& entry) { return !entry.terms.persist && now - entry.wanted > kUnusedLife; });
+      [now](const Entry& entry) { return !entry.terms.persist && now - entry.wanted > timing::kUnusedLife; });
   if (entries_.empty()) return std::nullopt;
-  return now + (waiting ? kLookAgain : 1000ms);
+  return now + (waiting ? timing::kSubscribersLook : 1000ms);
 }
 
 std::string Subscriptions::open_grain(const Entry& entry, Stamp clock) const {

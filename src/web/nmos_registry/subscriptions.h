@@ -12,6 +12,8 @@ namespace fabric::nmos {
 
 using Ticks = std::chrono::steady_clock;
 
+inline constexpr std::size_t kGrainBytes = 4 << 20;  // a slow link carries this before the server gives up
+
 // One socket. It is sent a grain only when the last has left. Meanwhile changes to one resource merge, so a
 // client may be as slow as it likes, and never costs more than one entry a resource.
 class Subscriber {
@@ -27,11 +29,16 @@ class Subscriber {
 
   bool closed() const { return !stream_ || open_.expired(); }
   bool waiting() const { return !changes_.empty(); }
+  bool is_busy() const { return waiting() || !sent_.expired(); }
   std::size_t backlog() const { return changes_.size(); }
   bool ready(Ticks::time_point now) const { return waiting() && now >= next_ && sent_.expired(); }
 
+  // A client that takes a full grain with time to spare gets a larger one next, up to `most` bytes. Otherwise
+  // its period alone would spread a large plant's first sync over many seconds.
+  void size_grains(Ticks::time_point now, std::size_t most);
+
   // `grain` lacks only its data and closing brackets.
-  void send(std::string grain, Minor minor, Ticks::time_point next);
+  void send(std::string grain, Minor minor, Ticks::time_point now, Ticks::duration period);
 
  private:
   struct Change {
@@ -45,6 +52,9 @@ class Subscriber {
   http::Holder holder_;
   std::weak_ptr<const std::string> sent_;
   Ticks::time_point next_;
+  std::optional<Ticks::time_point>
+      full_sent_;  // when the last grain was, if it was full and has yet to leave
+  std::size_t grain_bytes_ = kGrainBytes;
   std::list<Change> changes_;
   std::unordered_map<std::string_view, std::list<Change>::iterator> by_id_;
 };

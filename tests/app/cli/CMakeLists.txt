@@ -1,4 +1,4 @@
-cmake_language(DEFER CALL reserve_cpus_for_plants)
+cmake_language(DEFER CALL give_lanes)
 fabric_test(cli fabric_cli)
 
 foreach(suite Api Commands Failover)
@@ -19,7 +19,7 @@ add_test(NAME cli.Levels COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/levels.py
 set_tests_properties(cli.Levels PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
 add_test(NAME cli.HandOver COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/hand_over.py)
-set_tests_properties(cli.HandOver PROPERTIES TIMEOUT 300 RUN_SERIAL ON
+set_tests_properties(cli.HandOver PROPERTIES TIMEOUT 300 RUN_SERIAL ON PROCESSORS ${wide_cpus}
   ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;SLOW_MEMORY=$<TARGET_FILE:slow_memory>")
 
 foreach(suite Scripted OnAPlant WithAReplicaDown)
@@ -34,8 +34,8 @@ foreach(suite Uploads Exports)
   add_test(NAME cli.Limits.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/limits.py ${suite})
   set_tests_properties(cli.Limits.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()
-# Its plant of 21,000 destinations keeps a CPU busy in each of its processes, which is more than a plant reserves.
-set_tests_properties(cli.Limits.Exports PROPERTIES RUN_SERIAL ON)
+# Its plant of 21,000 destinations keeps a CPU busy in each of its processes, which is more than a plant's lane has.
+set_tests_properties(cli.Limits.Exports PROPERTIES RUN_SERIAL ON PROCESSORS ${wide_cpus})
 
 add_test(NAME cli.Pipelining COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/pipelining.py)
 set_tests_properties(cli.Pipelining PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
@@ -46,6 +46,9 @@ set_tests_properties(cli.StalledReader PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FI
 add_test(NAME cli.Measuring COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/measuring.py)
 set_tests_properties(cli.Measuring PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
+add_test(NAME cli.Restarting COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/restarting.py)
+set_tests_properties(cli.Restarting PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
+
 add_test(NAME cli.Status COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/status.py)
 set_tests_properties(cli.Status PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
@@ -54,6 +57,8 @@ set_tests_properties(cli.Monitoring PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:
 
 # If cmake/linked lacks something that the program uses, the linker quietly takes the shared library.
 if(NOT FABRIC_SANITIZE)
-  add_test(NAME cli.LoadsNoCxxLibrary COMMAND ldd $<TARGET_FILE:fabric>)
-  set_tests_properties(cli.LoadsNoCxxLibrary PROPERTIES FAIL_REGULAR_EXPRESSION "libstdc")
+  add_test(NAME cli.LoadsNoCxxLibrary COMMAND ${own_cpus} ldd $<TARGET_FILE:fabric>)
+  set_tests_properties(cli.LoadsNoCxxLibrary PROPERTIES PROCESSORS 1 FAIL_REGULAR_EXPRESSION "libstdc")
 endif()
+
+covers_glue(cli.EndToEnd.Api cli.Recovery)

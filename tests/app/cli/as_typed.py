@@ -91,7 +91,7 @@ class AsTyped(unittest.TestCase):
         self.assertEqual(self.sent("acknowledge", "[pgm]")["destinations"], ["[pgm]"])
         self.assertEqual(self.sent("take", "--", "--id=", "cam2")["routes"][0]["destination"], "--id=")
         self.run_fabric("status", "[am]*[12]", "--json")
-        self.assertEqual(self.targets[-1], "/api/v1/destinations?name=[am]*[12]")
+        self.assertEqual(self.targets[-1], "/api/v1/destinations?name=[am]*[12]&needs=true")
 
     def test_no_part_of_an_address_is_dropped(self) -> None:
         host, port = self.url.rsplit(":", 1)

@@ -77,7 +77,7 @@ class Api(WithPlant):
             ("[" * 100_000, {}, 400, "nested"),
             (salvo("b2", "mon2", "cam4", dryrun=True), {}, 400, "dry_run"),
             ({"id": "b3", "routes": [good, {"destination": 7}]}, {}, 400, "routes[1]"),
-            (None, {"Content-Length": "5000000"}, 413, "4194304 bytes"),
+            (None, {"Content-Length": "16777217"}, 413, "16777216 bytes"),
             (salvo("b4", "mon2", "cma4"), {}, 200, 'did you mean \\"cam4'),
             (
                 {"id": "b5", "require": "all", "routes": [good, {"destination": "mno3", "source": "cam4"}]},
@@ -99,6 +99,9 @@ class Api(WithPlant):
             status, reply = self.plant.post(body, headers)
             self.assertEqual(status, wanted_status, reply)
             self.assertIn(cause, json.dumps(reply))
+        status, reply = self.plant.call("POST", "/api/v1/locks", None, {"Content-Length": "5000000"})
+        self.assertEqual(status, 413, reply)
+        self.assertIn("4194304 bytes", reply["error"])
         self.plant.post(salvo("later", "mon4", "cam2"), {"Origin": "https://panel.example"})
         self.plant.wait_for("mon4", video="cam2")
         self.assertEqual(self.plant.wanted(), {**before, "mon4": dict.fromkeys(before["mon4"], "cam2")})

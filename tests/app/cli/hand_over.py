@@ -1,4 +1,5 @@
 """`fabric restart`, on real processes. The drill `hand-over` judges the rings and the takes."""
+import ctypes
 import json
 import os
 import shutil
@@ -21,6 +22,7 @@ from known_issue import known_issue
 from running_plant import FABRIC, RunningPlant, wait_until
 
 NOBODY = 65534
+SO_ATTACH_FILTER = 26
 PLANT = """
 house_rate = 25
 formats.picture = {{ width = 16, height = 2 }}
@@ -44,6 +46,24 @@ link_offset = "400ms"
 route = "guest"
 video = {{ format = "picture", output = {2} }}
 audio = {{ format = "sound", output = {3} }}
+"""
+
+
+FULL_SIZE = """
+house_rate = 25
+formats.hd = {{ width = 1280, height = 720 }}
+registry = [{{ name = "registry" }}]
+router = [{{ name = "hub" }}]
+node = [{{ name = ["studio", "gallery"] }}]
+link = [{{ a = "hub", b = ["registry", "studio", "gallery"] }}]
+source = [{{ name = "cam", node = "studio", video = "hd" }}]
+
+[[destination]]
+name = "monitor"
+node = "gallery"
+link_offset = "100ms"
+route = "cam"
+video = {{ format = "hd", output = {2} }}
 """
 
 
@@ -85,6 +105,21 @@ def record(port: int, packets: list[Any], stopping: threading.Event) -> None:
         while not stopping.is_set():
             with suppress(TimeoutError):
                 packets.append(heard.recvfrom(2000))
+
+
+def record_frame_ends(port: int, ends: list[Any], stopping: threading.Event) -> None:
+    """The kernel drops each packet that has no RTP marker, since Python could not read them all."""
+    steps = ((0x30, 0, 0, 9), (0x45, 0, 1, 0x80), (6, 0, 0, 20), (6, 0, 0, 0))
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as heard:
+        described = struct.pack("HP", len(steps), ctypes.addressof(program))
+        heard.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, described)
+        heard.bind(("127.0.0.1", port))
+        heard.settimeout(0.1)
+        while not stopping.is_set():
+            with suppress(TimeoutError):
+                packet, sender = heard.recvfrom(12)
+                ends.append((*struct.unpack(">2xHII", packet), sender))
 
 
 class HandOver(unittest.TestCase):
@@ -140,6 +175,21 @@ class HandOver(unittest.TestCase):
         self.assertEqual({(b - a) % 200 for a, b in pairwise(frames)}, {1})
         samples = [each for packet, _ in sounds for (each,) in struct.iter_unpack(">H", packet[12:])]
         self.assertEqual({(b - a) % 60_000 for a, b in pairwise(samples)}, {1})
+
+    def test_a_picture_that_has_a_thread_to_pace_it_keeps_its_numbers(self) -> None:
+        self.file.write_text(FULL_SIZE.format(*self.ports))
+        self.plant = RunningPlant(self.file)
+        self.addCleanup(self.plant.stop)
+        ends: list[Any] = []
+        self.in_background(record_frame_ends, self.ports[2], ends)
+        wait_until(lambda: len(ends) > 5, "it plays")
+        done = self.restart("gallery")
+        self.assertEqual(done.returncode, 0, done.stderr)
+        count = len(ends)
+        wait_until(lambda: len(ends) > count + 25, "it plays on")
+        self.assertEqual(len({(ssrc, sender) for _, _, ssrc, sender in ends[:]}), 1)
+        self.assertEqual(len({(b[0] - a[0]) % 65536 for a, b in pairwise(ends[:])}), 1)
+        self.assertTrue(all(0 < (b[1] - a[1]) % 2**32 < 2**31 for a, b in pairwise(ends[:])))
 
     def test_the_successor_is_the_program_now_installed_and_belongs_to_up(self) -> None:
         program = self.folder / "fabric"

@@ -1,12 +1,15 @@
 """What the command line, the API and the metrics say of a plant in trouble."""
 import json
+import re
+import socket
+import subprocess
 import tempfile
 import unittest
 import urllib.request
 from pathlib import Path
 from typing import Any
 
-from running_plant import PLANT_FILE, RunningPlant, wait_until
+from running_plant import FABRIC, PLANT_FILE, RunningPlant, claim_ports, wait_until
 
 HOSTILE = "mon\u009b2J"
 
@@ -44,6 +47,20 @@ class Status(unittest.TestCase):
         status, reply = self.plant.call("POST", "/api/v1/acknowledge", {"id": "a", "destinations": ["mon2"]})
         self.assertEqual((status, reply["action"]), (201, "acknowledge"))
 
+    def test_metrics_name_the_source_and_the_destination_that_are_in_trouble(self) -> None:
+        self.assertEqual(self.plant.fabric("take", "mon1", "cam2").returncode, 0)
+        self.plant.wait_for("mon1", audio="cam2")
+        self.inject({"kind": "essence_loss", "target": "cam2/audio"})
+        for line in (r'source_in_trouble{.*,source="cam2",status="absent"} 1',
+                     r'destination_in_trouble{.*,destination="mon1",status="marked"} 1'):
+            wait_until(lambda: re.search(line, self.plant.get("/metrics")), line)
+
+        def lost(name: str) -> int:
+            metrics = self.plant.get("/metrics", self.plant.processes["out"]["url"])
+            return int(re.findall(rf'destination_frames_lost{{.*,destination="{name}"}} (\d+)', metrics)[0])
+
+        wait_until(lambda: lost("mon1") > lost("mon2") + 25, "its node counts a second against mon1 alone")
+
     def inject(self, fault: dict[str, str]) -> None:
         url = self.plant.processes["in"]["url"] + "/debug/faults"
         with urllib.request.urlopen(url, json.dumps(fault).encode()) as reply:
@@ -60,6 +77,47 @@ class Status(unittest.TestCase):
         version = self.plant.fabric("--version").stdout.split()[1]
         listed = self.plant.fabric("status", "--nodes").stdout
         self.assertEqual(listed.count(version), len(self.plant.processes))
+
+
+class Ports(unittest.TestCase):
+    def test_a_stated_port_outlasts_a_restart_with_another_file(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        base = claim_ports(self.enterContext(socket.socket(socket.AF_UNIX)))
+
+        def run(hubs: str, port: int) -> str:
+            text = PLANT_FILE.read_text().replace('"hub"', hubs)
+            text = text.replace('"gallery"', f'"gallery", port = {port}')
+            (folder / "plant.toml").write_text(text)
+            command = [FABRIC, "up", "plant.toml", "--dir", ".", "--base-port", str(base), "--for", "0.1"]
+            ended = subprocess.run(command, cwd=folder, text=True, capture_output=True, timeout=60)
+            return f"{ended.stdout}{ended.stderr}exit {ended.returncode}"
+
+        self.assertIn("exit 0", run('"hub"', base + 100))
+        self.assertIn("exit 0", run('["hub", "second"]', base + 100))
+        self.assertEqual((folder / "logs/out.log").read_text().count(f"HTTP on 127.0.0.1:{base + 100}"), 2)
+        self.assertRegex(run('"hub"', base + 103),
+                         rf"(?s)moved: out from {base + 100} to {base + 103}\n.*exit 0")
+        self.assertRegex(run('"hub"', base + 10),
+                         rf'(?s)"hub" and "out" would both have port {base + 10}.*exit 1')
+
+    def test_check_finds_stated_ports_that_clash(self) -> None:
+        file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "plant.toml"
+        text = PLANT_FILE.read_text().replace('"gallery"', '"gallery", port = 9000')
+        for port, clashes in ((9002, True), (9003, False)):
+            file.write_text(text.replace('name = "hub"', f'name = "hub", port = {port}'))
+            checked = subprocess.run([FABRIC, "check", file], text=True, capture_output=True)
+            self.assertEqual(("would both have port" in checked.stderr, checked.returncode == 1),
+                             (clashes, clashes), checked.stderr)
+
+    def test_so_does_a_port_that_is_not_stated(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        base = claim_ports(self.enterContext(socket.socket(socket.AF_UNIX)))
+        for hubs in ('"hub"', '["hub", "second"]', '["hub", "second"]', '["third", "hub"]'):
+            (folder / "plant.toml").write_text(PLANT_FILE.read_text().replace('"hub"', hubs))
+            command = [FABRIC, "up", "plant.toml", "--dir", ".", "--base-port", str(base), "--for", "0.1"]
+            said = subprocess.check_output(command, cwd=folder, text=True, stderr=subprocess.STDOUT)
+            self.assertNotIn("have moved", said)
+        self.assertEqual((folder / "logs/in.log").read_text().count(f"HTTP on 127.0.0.1:{base + 12}"), 4)
 
 
 if __name__ == "__main__":

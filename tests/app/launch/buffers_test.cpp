@@ -1,3 +1,5 @@
+#include "host/runtime/port_room.h"
+#include "host/runtime/udp_socket.h"
 #include "tests/app/launch/plant_fixture.h"
 
 namespace fabric {
@@ -21,8 +23,15 @@ TEST_F(SmallBuffers, TheLimitIsNamedAtTheStartAndWhenItCostsPackets) {
   play();
   EXPECT_THAT(output(), HasSubstr(cause));
 
+  // The port's sockets hold all that comes of the picture before its link is given up, so more is sent.
   kill(pid_of("hub"), SIGSTOP);
-  std::this_thread::sleep_for(100ms);
+  const runtime::Address hub(
+      "127.0.0.1",
+      runtime::PortLayout(plant, base_port).udp_port(plant.process_ids.at("hub"), 0, Traffic::live));
+  runtime::UdpSocket sender({"127.0.0.1", 0});
+  const std::vector<std::uint8_t> filler(kMaxBatchBytes);
+  for (std::size_t sent = 0; sent < runtime::kDeepPortBytes; sent += filler.size())
+    sender.send(hub, {filler});
   kill(pid_of("hub"), SIGCONT);
   EXPECT_TRUE(
       eventually([&] { return contents(runtime::log_path(dir, "hub")).find(cause) != std::string::npos; }));

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "plant/pedigree.h"
+
 namespace fabric::launch {
 namespace {
 
@@ -36,6 +38,22 @@ TEST(Lookout, AHostThatIsOnAirMovesOnlyIfTheRegistryHasCarriedOnWithoutItsEditio
   EXPECT_FALSE(must_move(own, {.digests = {1, 3}, .made = at(7)}));
   EXPECT_TRUE(must_move(own, {.digests = {1}, .recovered = at(6), .confirmed = at(9)}));
   EXPECT_TRUE(must_move(own, {.digests = {1, 3}, .made = at(7), .confirmed = at(9)}));
+}
+
+TEST(Lookout, HostsWithOtherPortsFollowAQuorumOrElseTheOneThatRanLast) {
+  const Edition kept{.digests = {2}, .port_offsets = {3, 0}};
+  const Standing starting{kept, 2, at(5)};
+  const Standing on_air{kept, 2, at(5), true};
+  EXPECT_FALSE(must_move(starting, {.digests = {2}, .news = at(4)}));
+  EXPECT_TRUE(must_move(starting, {.digests = {2}, .news = at(6)}));
+  EXPECT_FALSE(must_move(starting, {.digests = {2}, .ports = ports_tag(kept), .news = at(6)}));
+  EXPECT_FALSE(must_move(on_air, {.digests = {2}, .news = at(6)}));
+  EXPECT_TRUE(must_move(on_air, {.digests = {2}, .confirmed = at(9)}));
+  EXPECT_TRUE(must_move(starting, {.digests = {2, 3}, .made = at(7)}));
+
+  const Edition in_order{.digests = {2}};
+  EXPECT_TRUE(must_move({in_order, 2}, {.digests = {2}, .ports = ports_tag(kept)}));
+  EXPECT_FALSE(must_move({kept, 2}, {.digests = {2}}));
 }
 
 }  // namespace

@@ -86,6 +86,16 @@ TEST(Placement, LarkspurMayFillSixteenCpusButTheDemoNotEvenOne) {
   EXPECT_FALSE(fills(FABRIC_SOURCE_DIR "/plants/demo.toml", 1));
 }
 
+TEST(Estimate, MakesLessReadyInARouterWhoseMediaStaysInPipes) {
+  const Plant plant = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");
+  const Estimate piped = estimate(plant, true);
+  const Estimate sent = estimate(plant, false);
+  const ProcessId router = plant.process_ids.at("core-red1");
+  const ProcessId node = plant.process_ids.at("room1-node01");
+  EXPECT_LT(piped.memory[router], sent.memory[router] / 2);
+  EXPECT_EQ(piped.memory[node], sent.memory[node]);
+}
+
 TEST(Placement, PinsNothingThatIsLightOrDoesNotFit) {
   EXPECT_TRUE(place_all(load_plant(FABRIC_SOURCE_DIR "/plants/demo.toml"), 32).empty());
   const Plant larkspur = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");

@@ -111,7 +111,18 @@ class Hosts(unittest.TestCase):
 
     def must(self, *words: str, via: str = "r1") -> None:
         """A busy machine may rightly refuse for a moment."""
-        wait_until(lambda: self.fabric(*words, via=via).returncode == 0, f"`{' '.join(words)}` succeeds")
+        answers: dict[str, int] = {}
+
+        def succeeds() -> bool:
+            run = self.fabric(*words, via=via)
+            answers[run.stdout + run.stderr] = run.returncode
+            return run.returncode == 0
+
+        try:
+            wait_until(succeeds, f"`{' '.join(words)}` succeeds")
+        except AssertionError as error:
+            error.add_note(f"It answered: {answers}")
+            raise
 
     def apply(self, text: str, *options: str) -> None:
         self.file.write_text(text)
@@ -394,6 +405,7 @@ class ComingBack(Hosts):
         self.file.write_text(text)
         self.up("main", "away")
         self.listed("away")
+        self.listed("main")  # it is listed only once it has seen the whole plant play, and `--dir` needs that
         self.cut_power("away")
         for old, new in (("r1", "r4"), ("r2", "r5"), ("r3", "r6")):
             text = text.replace(old, new)
@@ -433,6 +445,84 @@ class ComingBack(Hosts):
         self.file.write_text(applied)
         self.up("main")
         self.must("take", "mon1", "cam2", "--dir", str(self.folder / "main"))
+
+
+class KeptPorts(Hosts):
+    """Each edit adds a router, which in the file's order has the ports that `hub` or a node had."""
+
+    def add_router(self, name: str) -> str:
+        text = self.file.read_text().replace("router = [", f'router = [{{ name = "{name}" }}, ')
+        text = text.replace("link = [", f'link = [{{ a = "{name}", b = "hub" }}, ')
+        self.file.write_text(text)
+        return text
+
+    def await_kept_ports(self, *hosts: str) -> None:
+        self.must("take", "mon1", "cam2")
+        self.await_live("mon1", "cam2")
+        urls = {name: each["url"] for host in hosts for name, each in self.listed(host).items()}
+        self.assertEqual([urls[name] for name in ROLES], [self.url(name) for name in ROLES])
+
+    def test_they_outlast_changes_on_air_and_restarts_in_turn(self) -> None:
+        self.start(PLANT, "main")
+        for applied, restarted in (("a", "b"), ("c", "d")):
+            self.apply(self.add_router(applied))
+            wait_until(lambda: applied in self.listed(), "it has started")
+            before = {name: each["url"] for name, each in self.listed().items()}
+            self.stop("main")
+            self.add_router(restarted)
+            self.up("main")
+            self.await_kept_ports("main")
+            self.assertEqual({name: self.listed()[name]["url"] for name in before}, before)
+
+    def test_processes_that_run_without_up_keep_them(self) -> None:
+        self.start(PLANT, "main")
+        self.stop("main")
+        self.add_router("a")
+        self.alone("main", *ROLES)
+        self.must("take", "mon1", "cam2")
+        self.await_live("mon1", "cam2")
+        self.assertIn("HTTP on " + self.url("out").removeprefix("http://"), self.said("out"))
+
+    def test_an_empty_host_learns_them_though_it_starts_first_with_most_replicas(self) -> None:
+        self.start(on_host("away", "r2", "r3", "out"), "main", "away")
+        self.stop("main", "away")
+        for folder in ("away", "main/data"):
+            shutil.rmtree(self.folder / folder)
+        self.add_router("a")
+        self.up("away")
+        wait_until(lambda: self.answers("r2"), "it has started in the file's order")
+        self.up("main")
+        self.await_kept_ports("main", "away")
+        self.assertIn("starts again", self.said("away"))
+
+    def test_a_host_that_missed_a_change_takes_those_of_one_that_did_not(self) -> None:
+        self.start(on_host("away", "r3", "in"), "main", "away")
+        self.stop("away")
+        self.apply(self.add_router("a"))
+        wait_until(lambda: b'name = "a"' in (self.folder / "main/edition").read_bytes(), "it is kept")
+        self.stop("main")
+        self.add_router("b")
+        self.up("away")
+        wait_until(lambda: self.answers("in"), "it has dealt ports to both routers at once")
+        self.up("main")
+        self.await_kept_ports("main", "away")
+        self.assertIn("starts again", self.said("away"))
+        self.assertEqual(self.listed()["a"]["url"], f"http://127.0.0.1:{self.port + 3 * len(ROLES)}")
+
+    def test_a_log_with_later_editions_plays_when_they_are_forgotten(self) -> None:
+        self.start(PLANT, "main")
+        self.stop("main")
+        first = self.add_router("a")
+        self.start(first, "main")
+        self.apply(with_cam0(first))
+        self.must("take", "mon1", "cam0")
+        self.stop("main")
+        (self.folder / "main/edition").unlink()
+        self.file.write_text(first)
+        self.up("main")
+        self.must("take", "mon2", "cam0")
+        self.await_live("mon2", "cam0")
+        self.assertEqual(self.listed()["a"]["url"], self.url("hub"))
 
 
 class Restarts(Hosts):

@@ -109,10 +109,11 @@ TEST(ControlFanOut, EachOfManyPeersGetsItsOwnMessagesInOrder) {
 }
 
 TEST_F(ControlQueue, SpendsNoHandshakeOnADiallerThatHasWaitedForLong) {
-  const auto secrets = std::filesystem::path(testing::TempDir()) / ("queue-" + std::to_string(getpid()));
-  security::create_credentials(plant, secrets);
-  const security::Tls tls = security::control_tls(security::Credentials(secrets));
-  remove_all(secrets);
+  const auto folder = std::filesystem::path(testing::TempDir()) / ("queue-" + std::to_string(getpid()));
+  create_directory(folder);  // for the authority's key too, which is put beside the credentials
+  security::create_credentials(plant, folder / "secrets");
+  const security::Tls tls = security::control_tls(security::Credentials(folder / "secrets"));
+  remove_all(folder);
 
   std::promise<void> busy;
   const ProcessId replica = plant.process_ids.at("reg1");

@@ -1,3 +1,4 @@
+#include "host/security/issuing.h"
 #include "tests/host/runtime/bench.h"
 
 namespace fabric::runtime {
@@ -49,6 +50,21 @@ TEST_F(WithCredentials, ForgeriesFromANeighboursAddressAreDroppedEvenInsideABatc
   impostor.run([&] { impostor.loop.send_clock(0, bytes_of(padding), 0); });
   EXPECT_TRUE(b.reaches("datagrams_forged", 3) || b.counter("clock_stamps_missing") == 1);
   EXPECT_FALSE(b.recorder.next(20ms));
+}
+
+TEST_F(WithCredentials, ForgeriesAreDroppedFromAPipeToo) {
+  options.shared_memory = true;
+  Station b(plant, "b", secured("ours"));
+  Station impostor(plant, "a", options);
+  ASSERT_TRUE(impostor.reaches("pipes", 2));
+  impostor.run([&] {
+    impostor.loop.send_trunk(0, Lane::urgent, {bytes_of(join)});
+    impostor.loop.send_clock(0, bytes_of(std::string(60, '.')), 0);
+    impostor.loop.send_trunk(0, Lane::live, {bytes_of(media)});
+  });
+  EXPECT_EQ(b.next().bytes, media);
+  EXPECT_EQ(b.counter("datagrams_forged"), 2);
+  EXPECT_EQ(b.counter("socket_receives"), 0);
 }
 
 TEST_F(WithCredentials, ControlNeedsTheSamePlantsCertificate) {

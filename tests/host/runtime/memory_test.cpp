@@ -1,8 +1,12 @@
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "host/runtime/chunk_pool.h"
 #include "host/runtime/huge_pages.h"
 #include "host/runtime/layout.h"
+#include "host/runtime/pin.h"
+#include "host/runtime/priority.h"
 #include "host/runtime/shared_memory.h"
 
 namespace fabric::runtime {
@@ -59,6 +63,25 @@ TEST(HugePages, WhatIsExpectedIsMadeReadyAndNotRoundedUpToAHugePage) {
   Table<std::uint8_t> first(1);
   while (resident(first.data(), 2 * kExpected) < kExpected) std::this_thread::yield();
   EXPECT_EQ(resident(first.data(), 2 * kExpected), kExpected);
+}
+
+TEST(HugePages, InARealTimeProcessPagesAreTouchedAtTheRankOfMedia) {
+  const std::vector<pid_t> others = threads_of(getpid());
+  HugePages memory;
+  std::vector<pid_t> added = threads_of(getpid());
+  std::erase_if(added, [&](pid_t thread) { return std::ranges::count(others, thread) != 0; });
+  const bool allowed = std::async(std::launch::async, [&] {
+                         const bool raised = run_in_real_time(Urgency::control);
+                         memory.make_ready();
+                         return raised;
+                       }).get();
+  if (!allowed) GTEST_SKIP() << "real-time scheduling is not allowed";
+  constexpr std::size_t kUsed = 1 << 20;
+  void* const untouched = std::pmr::get_default_resource()->allocate(kUsed);
+  while (resident(untouched, kUsed) < kUsed) std::this_thread::yield();
+  sched_param priority{};
+  sched_getparam(std::ranges::max(added), &priority);
+  EXPECT_EQ(static_cast<Urgency>(priority.sched_priority), Urgency::media);
 }
 
 TEST(HugePages, WhatABurstTookGoesBackAndWhatIsInUseStays) {

@@ -5,6 +5,7 @@ namespace fabric::runtime {
 namespace {
 
 constexpr std::uint32_t kStreams = 70;  // so that some share a socket
+constexpr std::uint32_t kFewestShards = 5;
 constexpr std::uint16_t kPacketBytes = 200;
 constexpr std::size_t kDatagramBytes = wire::kKindBytes + wire::kRunLabelBytes + kPacketBytes;
 constexpr std::uint32_t kBatch = 4;
@@ -30,6 +31,7 @@ class Sorter final : public Machine {
   explicit Sorter(Loop& loop) : loop_(loop) {}
 
   void on_trunk(LocalTime, PortId, Datagrams datagrams, const BufferHold&) override {
+    if (datagrams.segment != kDatagramBytes) return;  // it is only load
     wire::for_each_datagram(datagrams, [&](wire::TrunkKind, Bytes body) {
       std::array<wire::Run, wire::most_runs(kDatagramBytes)> runs;
       wire::Run* end = runs.data();
@@ -66,12 +68,11 @@ class BigStreams : public Bench {
   }
 
   // Every stream's next batches, from any thread. Returns once they have all been checked.
-  void send_round(std::uint32_t batches, bool big) {
+  void send_round(std::uint32_t batches, bool big, Lane lane = Lane::live) {
     a.run([&] {
       a.loop.spread(kStreams, [&](std::size_t stream) {
         for (std::uint32_t i = 0; i < batches; ++i)
-          a.loop.send_big(0, Lane::live, stream,
-                          {numbered_batch(stream, sent + i * kBatch, big), kDatagramBytes});
+          a.loop.send_big(0, lane, stream, {numbered_batch(stream, sent + i * kBatch, big), kDatagramBytes});
       });
     });
     sent += batches * kBatch;
@@ -80,12 +81,13 @@ class BigStreams : public Bench {
     ASSERT_EQ(sorter.checked, sent * kStreams);
   }
 
-  std::uint64_t turns_by_shards() {
+  std::uint64_t turns_by_shards() { return counter("turns_by_shards"); }
+  std::uint64_t counter(std::string_view wanted) {
     std::promise<std::uint64_t> turns;
     b.post([&](LocalTime) {
-      b.count([&](std::string_view name, std::uint64_t count) {
-        if (name == "turns_by_shards") turns.set_value(count);
-      });
+      std::uint64_t found = 0;
+      b.count([&](std::string_view name, std::uint64_t count) { found += name == wanted ? count : 0; });
+      turns.set_value(found);  // last, since it lets the caller return
     });
     return turns.get_future().get();
   }
@@ -99,23 +101,53 @@ class BigStreams : public Bench {
 
 TEST_F(BigStreams, ArriveWholeInOrderAndAfterTheLinksDelay) {
   send_round(1, true);
-  sorter.rest = 1s;  // the shards need no help from the machine's thread
   for (int round = 0; round < 20; ++round) {
     const TrueTime before = true_now();
     ASSERT_NO_FATAL_FAILURE(send_round(8, true));
     EXPECT_GE(true_now() - before, 5ms);
   }
-  EXPECT_GE(turns_by_shards(), 20 * 61);
+  EXPECT_GE(turns_by_shards(), 20 * kFewestShards);
 }
 
-TEST_F(BigStreams, AloneBringThreads) {
+TEST_F(BigStreams, OfBackfillWakeTheMachine) {
+  send_round(1, true);
+  sorter.rest = 1h;
+  const TrueTime deadline = true_now() + Station::kPatience;
+  for (int round = 0; round < 30; ++round) ASSERT_NO_FATAL_FAILURE(send_round(1, true, Lane::urgent));
+  EXPECT_LT(true_now(), deadline);  // it wakes by itself only once a second
+}
+
+TEST_F(BigStreams, BringHelpersOnlyByTheirLoad) {
+  if (allowed_cpus().size() < 2) GTEST_SKIP() << "one CPU gets no helper";
+  for (int round = 0; round < 10; ++round) ASSERT_NO_FATAL_FAILURE(send_round(1, true));
+  EXPECT_EQ(counter("helpers_called"), 0);
+  for (const TrueTime deadline = true_now() + Station::kPatience; counter("helpers_called") == 0;) {
+    ASSERT_LT(true_now(), deadline);
+    std::promise<void> queued;
+    b.post([&](LocalTime) {  // so that all of it waits at once
+      a.run([&] {
+        std::vector<std::uint8_t> batch = numbered_batch(kStreams, 0, true);
+        batch.resize(kMaxBatchBytes);
+        for (std::uint32_t at = 0; at < 200; ++at) {
+          wire::write_label(&batch[1], {.stream = kStreams + at, .big = true, .count = 1});
+          a.loop.send_big(0, Lane::live, at, {batch});
+        }
+      });
+      queued.set_value();
+    });
+    queued.get_future().get();
+  }
+  ASSERT_NO_FATAL_FAILURE(send_round(8, true));
+}
+
+TEST_F(BigStreams, AloneComeByShards) {
   for (int round = 0; round < 3; ++round) ASSERT_NO_FATAL_FAILURE(send_round(1, false));
   EXPECT_EQ(turns_by_shards(), 0);
   for (int round = 0; round < 2; ++round) ASSERT_NO_FATAL_FAILURE(send_round(1, true));
   const std::uint64_t turns = turns_by_shards();
   EXPECT_GT(turns, 0);
   ASSERT_NO_FATAL_FAILURE(send_round(1, false));
-  EXPECT_LT(turns_by_shards(), turns + 61);  // a few may have been about to look once more
+  EXPECT_EQ(turns_by_shards(), turns);
 }
 
 TEST_F(BigStreams, OfPlainRtpAreReadInOrderByThreadsAndGiveUpTheirPortsAtOnce) {

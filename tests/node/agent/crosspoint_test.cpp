@@ -88,6 +88,7 @@ class Takes : public testing::Test, private MediaAccess {
   MediaAccess& media() { return *this; }
 
   FrameNumber next{100};
+  std::int64_t skipped = 0;  // frames before that one
   Held held;
   std::set<FlowId> absent;
   Destination spec{.link_offset = 40ms};
@@ -103,11 +104,38 @@ class Takes : public testing::Test, private MediaAccess {
     return held.contains(flow) && !absent.contains(flow);
   }
   FrameNumber next_frame(DestinationId) const override { return next; }
+  FrameNumber unwritten_from(DestinationId) const override { return next - skipped; }
   Protection protection(DestinationId, FlowId) const override { return Protection::both; }
   bool capturing(FlowId) const override { return true; }
 
   Revision revision_ = 0;
 };
+
+TEST_F(Takes, OneWhoseFrameAStallLeftOutFiresOnTheNextThatIsWritten) {
+  next = {110};
+  skipped = 10;
+  push({take(1, 105, {2, 3})});
+  EXPECT_EQ(play_through(110), (Route{2, 3}));
+  ASSERT_EQ(said(TakeState::cut).size(), 1);
+  EXPECT_EQ(said(TakeState::cut).front().frame(), 110);
+}
+
+TEST_F(Takes, OneWhoseFrameWasWrittenBeforeAStallMisses) {
+  next = {110};
+  skipped = 4;
+  push({take(1, 105, {2, 3})});
+  EXPECT_EQ(play_through(110), (Route{0, 1}));
+  EXPECT_EQ(misses().size(), 1);
+}
+
+TEST_F(Takes, AnAbsentSourceLeavesTheOldOnePlayingAfterAStall) {
+  next = {110};
+  skipped = 10;
+  absent = {3};
+  push({take(1, 105, {2, 3})});
+  EXPECT_EQ(play_through(110), (Route{0, 1}));
+  EXPECT_EQ(misses().size(), 1);
+}
 
 TEST_F(Takes, ANodeThatHasOutputNothingStartsWithoutATakeThatIsWithdrawn) {
   Crosspoint started{0, spec, media(), counts};
@@ -133,10 +161,12 @@ TEST_F(Takes, HoldsAScheduledTakeOnlyShortlyBeforeItsFrameAndThenReleasesTheOldF
 TEST_F(Takes, AwaitsMediaOnlyOnItsFrameAndOnlyOnce) {
   absent = {2};
   push({take(1, 105, {2, 3})});
+  play_through(103);
+  EXPECT_FALSE(crosspoint.awaits_take({104}));
   play_through(104);
-  EXPECT_FALSE(crosspoint.awaits_take({106}));
   EXPECT_TRUE(crosspoint.awaits_take({105}));
   play_through(105);
+  EXPECT_FALSE(crosspoint.awaits_take({106}));
   push({rescheduled(take(1, 105, {2, 3}), 110)});
   play_through(109);
   EXPECT_FALSE(crosspoint.awaits_take({110}));
@@ -149,6 +179,15 @@ TEST_F(Takes, AHintHoldsBackFramesFromTheEarliestCutThatItExpects) {
   EXPECT_TRUE(crosspoint.choose({122}, false).wait);
   crosspoint.hint(1, {2, 3}, due_at(spec, {101}), due_at(spec, {121}));
   EXPECT_TRUE(crosspoint.choose({120}, false).wait);
+}
+
+TEST_F(Takes, AnArmedSalvosHintHoldsThemBackForLongerWhateverFollowsIt) {
+  crosspoint.hint(1, {2, 3}, due_at(spec, {100}), due_at(spec, {100}));
+  EXPECT_FALSE(crosspoint.choose({115}, false).wait);
+  crosspoint.hint(1, {2, 3}, due_at(spec, {100}), due_at(spec, {100}), {}, true);
+  crosspoint.hint(1, {2, 3}, due_at(spec, {101}), due_at(spec, {101}));
+  EXPECT_TRUE(crosspoint.choose({115}, false).wait);
+  EXPECT_FALSE(crosspoint.choose({116}, false).wait);
 }
 
 TEST_F(Takes, OnOneFrameTheLaterEntryWins) {
@@ -250,6 +289,19 @@ TEST_F(Takes, ACancelledTakeThatHasFiredPlaysOnUntilItIsPutBack) {
   EXPECT_EQ(play_through(124), (Route{2, 3}));
   EXPECT_EQ(play_through(125), (Route{0, 1}));
   EXPECT_EQ(held, (Held{{0, 1}, {1, 1}}));
+}
+
+// A put-back names no flows, so a withdrawal that comes after it and before its frame still counts.
+TEST_F(Takes, APutBackRestoresNoTakeThatHasBeenWithdrawnByItsFrame) {
+  const Take whole = take(1, 105, {2, 3});
+  push({whole, take(2, 105, {kKeep, 5})});
+  EXPECT_EQ(play_through(105), (Route{2, 5}));
+  Take back = take(3, 110, {kKeep, kKeep});
+  back.repair = true;
+  push({whole, back});
+  EXPECT_EQ(play_through(109), (Route{2, 5}));
+  push({back});
+  EXPECT_EQ(play_through(110), (Route{0, 1}));
 }
 
 TEST_F(Takes, ARescheduledTakeLeavesALevelThatALaterOneHadToTheRepair) {

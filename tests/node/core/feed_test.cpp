@@ -166,7 +166,7 @@ TEST(Feed, GivesEveryPictureWholeWhereverItWasLodged) {
     for (FrameNumber frame{next / 6 - 6}; frame.value <= next / 6; ++frame) {
       StampSpan stamps;
       if (feed.check(packing.parts(frame, {50, 1}), stamps) != Mark::none) continue;
-      const std::uint8_t* picture = feed.picture(frame);
+      const std::uint8_t* picture = feed.picture(frame).data();
       for (std::size_t at = 0; at < size; ++at) ASSERT_EQ(picture[at], byte_at(frame.value, at));
       ++whole;
       lodged +=

@@ -31,7 +31,7 @@ class PlaneTrustTest : public testing::Test {
         feed_.store({.data = samples.data(), .first = number, .packet_bytes = 96, .count = 1});
       if (fate == Fate::comes) deliver(stream, next_, next_ + 1);
       trust_.charge(now(), stream.origin, Plane::red, stream.watch,
-                    stream.watch.leg.settle(feed_, next_ - 60));
+                    stream.watch.leg.settle(feed_, next_ - 60, {}, &stream.watch.drops));
     }
   }
 
@@ -68,6 +68,22 @@ TEST_F(PlaneTrustTest, ASuccessorKeepsTheDoubtOfALossyPlane) {
   EXPECT_FALSE(trusted(heard_afresh));
   pass(heard_afresh, 1500ms);
   EXPECT_TRUE(trusted(heard_afresh));
+}
+
+TEST_F(PlaneTrustTest, SpellsAreOnRecordForTheirPathAloneEvenAfterAHandOver) {
+  for (int spell = 0; spell < 4; ++spell) {
+    pass(old_, 4s);
+    pass(old_, 20ms, Fate::lost);
+  }
+  pass(old_, 10s);
+  pb::HandOverState handed;
+  std::exchange(trust_, {}).write_hand_over(handed);
+  trust_.inherit(handed);
+  EXPECT_EQ(trust_.loss_spells(now(), Plane::red, over({1, 2, 3}).watch), 4U);
+  EXPECT_EQ(trust_.loss_spells(now(), Plane::red, over({1, 4, 3}).watch), 0U);
+  EXPECT_EQ(trust_.loss_spells(now() + 284s, Plane::red, old_.watch), 2U);
+  EXPECT_EQ(trust_.loss_spells(now() - 1h, Plane::red, old_.watch), 2U);
+  EXPECT_EQ(trust_.loss_spells(now() - 55min, Plane::red, old_.watch), 0U);
 }
 
 TEST_F(PlaneTrustTest, ALegOverUnknownLinksMustShowItself) {
@@ -240,6 +256,25 @@ TEST_F(PlaneTrustTest, APlaneThatKeepsFailingIsDoubtedUntilItsNextOutageIsOverdu
   }
   pass(old_, 8s);
   EXPECT_TRUE(trusted(old_));
+}
+
+// Repair may make up for stray losses, so the two doubts are told apart.
+TEST_F(PlaneTrustTest, OnlyOutagesMakeAPlaneFlappingAndASuccessorKnowsOfThem) {
+  const auto is_flapping = [&] { return trust_.is_flapping(now(), 0, Plane::red); };
+  for (const Nanos loss : {1ms, 500ms}) {
+    for (int each = 0; each < 6; ++each) {
+      pass(old_, loss, Fate::lost);
+      pass(old_, 6s);
+    }
+    EXPECT_FALSE(trusted(old_));
+    EXPECT_EQ(is_flapping(), loss == 500ms);
+  }
+  pb::HandOverState handed;
+  std::exchange(trust_, {}).write_hand_over(handed);
+  trust_.inherit(handed);
+  EXPECT_TRUE(is_flapping());
+  pass(old_, 8s);
+  EXPECT_FALSE(is_flapping());
 }
 
 TEST_F(PlaneTrustTest, KnownIssueAPlaneIsTrustedBetweenRareOutages) {

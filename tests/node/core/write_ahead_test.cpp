@@ -40,6 +40,23 @@ TEST(WriteAhead, OutlastsALullAndThenGoesBack) {
   EXPECT_EQ(after(6s, 0ms), kWriteAhead);
 }
 
+TEST(WriteAhead, StaysAheadOnAHostThatStallsNowAndThen) {
+  WriteAhead ahead;
+  LocalTime now;
+  const auto after = [&](Nanos length, Nanos longest) {
+    for (const LocalTime end = now + length; now < end; now += 5ms) ahead.follow(now, 0ms, longest);
+    return ahead.used();
+  };
+  EXPECT_EQ(after(14s, 31ms), kWriteAhead);  // those of its own start
+  EXPECT_EQ(after(5s, 0ms), kWriteAhead);
+  EXPECT_EQ(after(10s, 31ms), kWriteAhead);  // one may be an accident
+  EXPECT_EQ(after(40s, 0ms), kWriteAhead);
+  EXPECT_EQ(after(5s, 14ms), 35ms);
+  EXPECT_EQ(after(100s, 0ms), 35ms);
+  EXPECT_EQ(after(40s, 0ms), kWriteAhead);
+  EXPECT_EQ(after(10s, 31ms), kWriteAhead);
+}
+
 TEST(WriteAhead, IsPromisedForLongerThanAReportPeriodBeforeItIsUsed) {
   WriteAhead ahead;
   std::optional<LocalTime> promised;

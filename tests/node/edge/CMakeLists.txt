@@ -1,1 +1,1 @@
-fabric_test(edge fabric_edge)
+fabric_test(edge fabric_edge fabric_signal)

@@ -331,6 +331,43 @@ TEST(Step, ThatBringsSoundWithinReachOfItsPictureIsBelieved) {
   }
 }
 
+// What a sender has of one stream when it wakes from a stall: its start, and its end.
+struct Kept {
+  Nanos oldest{0};
+  Nanos newest{0};
+};
+
+// It stalls at 2 s, and then sends what it has kept at once, numbered as if nothing were missing.
+void send_through_a_stall(Studio& studio, Nanos stall, Kept picture, Kept sound) {
+  const Nanos wakes = 2s + stall;
+  const auto send_one = [&](const auto& send, Kept kept, Nanos packet_time) {
+    const auto renumbered = static_cast<std::uint16_t>((kept.oldest + kept.newest - stall) / packet_time);
+    send(studio, {.until = 2s + kept.oldest});
+    send(studio, {.from = wakes - kept.newest, .until = 11s, .renumbered = renumbered});
+  };
+  send_one(send_picture, picture, 40ms / studio.packets_per_picture);
+  send_one(send_sound, sound, 1ms);
+  for (const auto& [time, sent] : std::exchange(studio.arrivals, {}))
+    studio.arrivals.insert({time > kBegin + 2s ? std::max(time, kBegin + wakes) : time, sent});
+}
+
+TEST(Step, OverWhatAStalledSenderDroppedLeavesItsSoundPlaying) {
+  const std::vector<Kept> ways{{0ms, 0ms},   {40ms, 0ms},   {40ms, 80ms},
+                               {0ms, 320ms}, {40ms, 320ms}, {480ms, 0ms}};
+  for (const auto& [stall, source] :
+       {std::pair{800ms, ""}, {3000ms, ""}, {3000ms, ", input_buffer = '600ms'"}}) {
+    for (std::size_t each = 0; each < ways.size() * ways.size(); ++each) {
+      SCOPED_TRACE(testing::Message() << stall / 1ms << " ms, variant " << each << source);
+      Studio studio(source);
+      send_through_a_stall(studio, stall, ways[each / ways.size()], ways[each % ways.size()]);
+      expect_nothing_wrong(studio.play(9s));
+      const std::vector<Played> after = studio.play(10500ms);
+      expect_nothing_wrong(after);
+      EXPECT_EQ(marked(after), 0);
+    }
+  }
+}
+
 // The packets are those of a step of -20 ms in an outage, on a path that stays as it was.
 TEST(SkippedNumbers, LimitThatComeWithAPathAsMuchSlowerAreTakenForAStep) {
   Studio studio;

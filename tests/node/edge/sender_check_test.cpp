@@ -70,18 +70,32 @@ TEST(SenderCheck, RecallsWhichDeviceASenderLastPlayedAs) {
   constexpr StreamTag kEarlier = 10;
   constexpr StreamTag kLater = 20;
   SenderCheck before = knowing_its_own();
-  before.set_stream(kEarlier);
+  before.set_stream(kEarlier, false);
   before.start_again();
-  before.set_stream(kLater);
+  before.set_stream(kLater, false);
   EXPECT_FALSE(before.admits(kStart, kOwn));
   before.note_verdict(kOwn, PortVerdict::own);
   for (const StreamTag stream : {kEarlier, kLater}) {
     SenderCheck check;
     check.recall(before.admissions());
-    check.set_stream(stream);
+    check.set_stream(stream, false);
     EXPECT_FALSE(check.admits(kStart, kOwn));
     EXPECT_EQ(check.admits(kStart + kLongestLookUp, kOwn), stream == kLater);
   }
+}
+
+TEST(SenderCheck, InDoubtPlaysOnlyASenderThatItKnewOrThatIsRegistered) {
+  SenderCheck check = knowing_its_own();
+  check.set_stream(10, true);
+  check.start_again();
+  for (const Identity& sender : {kRestarted, kOwn}) {
+    EXPECT_FALSE(check.admits(kStart, sender));
+    EXPECT_EQ(SenderCheck(check).admits(kStart + 1h, sender), sender == kOwn) << "with no verdict";
+    check.note_verdict(sender, PortVerdict::unclaimed);
+    EXPECT_EQ(check.admits(kStart, sender), sender == kOwn);
+  }
+  check.note_verdict(kRestarted, PortVerdict::own);
+  EXPECT_TRUE(check.admits(kStart, kRestarted));
 }
 
 }  // namespace

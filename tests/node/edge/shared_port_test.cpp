@@ -42,7 +42,7 @@ class SharedPort : public testing::TestWithParam<FlowId> {
   void connect(FlowId spare) {
     Binding binding;
     for (std::size_t leg = 0; leg < legs_; ++leg) binding.push_back({{"127.0.0.1", port_of(leg)}, 97});
-    inputs().set_stream(spare, 100 + spare);
+    inputs().set_stream(spare, 100 + spare, false);
     inputs().name_sender(spare, "sender " + std::to_string(spare), "");
     inputs().bind(spare, binding);
     connected_.insert(spare);

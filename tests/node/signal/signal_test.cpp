@@ -5,6 +5,7 @@
 #include "lab/judge/decode.h"
 #include "node/signal/generator.h"
 #include "node/signal/timecode.h"
+#include "plant/timing.h"
 
 namespace fabric {
 namespace {
@@ -31,6 +32,59 @@ void expect_every_byte_checked(Buffer bytes, std::size_t from, const Decode& dec
     bytes[i] ^= 1 << i % 8;
     EXPECT_FALSE(decode(bytes)) << "byte " << i;
     bytes[i] ^= 1 << i % 8;
+  }
+}
+
+TEST(TestSignal, ACompressedPictureNamesItselfAndEveryByteCounts) {
+  for (const int kind : {0, 1, 2}) {
+    const Format format{.rate = {50, 1},
+                        .width = 64,
+                        .height = 36,
+                        .interlaced = kind == 2,
+                        .codec = kind == 0 ? Codec::h264 : Codec::jpeg_xs,
+                        .max_bit_rate = 400'000};
+    const auto decode = [&](Bytes bytes) { return lab::decode_coded(bytes, format); };
+    std::set<std::size_t> sizes;
+    for (FrameNumber frame = kFrame; frame < kFrame + 10; ++frame) {
+      Buffer picture(format.max_frame_bytes());
+      picture.resize(generator(format, Signal::test)->picture(frame, kCaptured, picture));
+      sizes.insert(picture.size());
+      const auto reading = decode(picture).value_or(lab::Reading{});
+      EXPECT_EQ(reading.identity, 1U << 8);
+      EXPECT_EQ(reading.position, frame.value);
+      EXPECT_EQ(reading.captured, kCaptured);
+      expect_every_byte_checked(picture, 0, decode);
+      for (std::size_t size = 0; size < picture.size(); ++size)
+        EXPECT_FALSE(decode(Bytes(picture).first(size)));
+    }
+    EXPECT_EQ(sizes.size() > 1, format.codec == Codec::h264);
+    EXPECT_LE(*sizes.rbegin(), format.rated_frame_bytes());
+  }
+}
+
+TEST(TestSignal, ACompressedPictureMayBeHandedOverAfterAnyPacket) {
+  for (int draw = 0; draw < 3600; ++draw) {
+    const Format format{.rate = {50, 1},
+                        .width = 32,
+                        .height = 16,
+                        .interlaced = draw % 3 == 2,
+                        .codec = draw % 3 == 0 ? Codec::h264 : Codec::jpeg_xs,
+                        .max_bit_rate = 400'000 + 333 * draw};
+    const auto picture = [&](TrueTime captured) {
+      Buffer bytes(format.max_frame_bytes());
+      bytes.resize(generator(format, Signal::test)->picture(kFrame + draw, captured, bytes));
+      return bytes;
+    };
+    const Buffer old = picture(kCaptured);
+    Buffer mixed = picture(kCaptured + 1ns);
+    ASSERT_EQ(mixed.size(), old.size());
+    ASSERT_GT(old.size(), format.rated_frame_bytes() / 3);
+    const std::size_t packets = packets_per_frame(format);
+    const std::size_t packet = (kFrameLengthBytes + old.size() + packets - 1) / packets;
+    for (std::size_t sent = packet - kFrameLengthBytes; sent < old.size(); sent += packet) {
+      std::copy_n(old.begin(), sent, mixed.begin());
+      ASSERT_TRUE(lab::decode_coded(mixed, format)) << "draw " << draw << ", byte " << sent;
+    }
   }
 }
 

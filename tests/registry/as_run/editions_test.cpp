@@ -127,7 +127,7 @@ TEST_F(LoggedEdition, AReplacedOutputIsRemovedBeforeItStarts) {
   std::vector<std::string> expected;
   for (int turn = 0; turn < 20; ++turn) {
     change({{R"("out1", route)",
-             turn % 2 == 0 ? R"("out1", link_offset = "67ms", route)" : R"("out1", route)"}});
+             turn % 2 == 0 ? R"("out1", plane = "red", link_offset = "67ms", route)" : R"("out1", route)"}});
     run(1001ms);
     expected.insert(expected.end(), {"removed cam1", "started"});
   }

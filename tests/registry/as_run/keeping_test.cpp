@@ -169,6 +169,42 @@ TEST_F(KeptLog, HasTheStartAndEndOfALostPictureWithinLostSound) {
   EXPECT_NEAR(log[1].at("frame").as_int64() - log[2].at("frame").as_int64(), 50, 2);
 }
 
+// No salvo is on record, so its history is as empty as that of a new plant.
+TEST_F(KeptLog, AReplicaThatJoinsWithAnEmptyDiskDoesNotTakeThePlantForNew) {
+  lose_signal(500ms);
+  const Lines whole = lines("all=true");
+  ASSERT_THAT(whole, Not(Contains("horizon")));
+  kill("reg3");
+  lose_disk("reg3");
+  wait(10s);
+  start("reg3");
+  for (int look = 0; look < 1'000; ++look) {
+    wait(10ms);
+    if (request("reg3", "GET", "/api/v1/as-run").status != 200) continue;
+    if (const Lines so_far = lines("all=true", "reg3"); so_far != whole) {
+      ASSERT_THAT(so_far, Contains(testing::AnyOf("missing", "horizon")));
+    }
+  }
+  EXPECT_EQ(lines("all=true", "reg3"), whole);
+}
+
+class NewPlantsLog : public KeptLog {
+ protected:
+  void SetUp() override {
+    for (ProcessId id = 0; id < three_replicas().processes.size(); ++id) world_.start(id);
+    wait(1500ms);
+  }
+};
+
+// No replica is in service to hear of the output's stop, and its node forgets that it ever played.
+TEST_F(NewPlantsLog, HasAHorizonIfTheQuorumIsLostBeforeItsFirstWatchSettles) {
+  for (const char* process : {"reg2", "reg3", "out"}) kill(process);
+  wait(10s);
+  for (const char* process : {"reg2", "reg3", "out"}) start(process);
+  wait(15s);
+  for (const char* replica : kReplicas) EXPECT_THAT(lines("all=true", replica), Contains("horizon"));
+}
+
 TEST_F(KeptLog, HasAHorizonOnceEveryDiskIsLostUnderNodesThatPlayOn) {
   take("lost", "cam2");
   for (const char* replica : kReplicas) {

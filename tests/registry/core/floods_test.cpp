@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
+
 namespace fabric::registry {
 namespace {
 
@@ -33,6 +35,16 @@ TEST(Floods, ResendsDoNotKeepAUserHeld) {
   ASSERT_TRUE(floods.refuses(now, {"ada", 2, 9000, true, true}));
   for (int resend = 0; resend < 9; ++resend) floods.refuses(now += 100ms, {"ada", 2, 9000, true, true});
   EXPECT_FALSE(floods.refuses(now + 100ms, {"ada", 2, 9000, true, true}));
+}
+
+// Match day has a salvo of 500 every 2 s, at random, so four can come within half a second.
+TEST(Floods, KnownIssueABunchOfMatchDaysSalvosIsNoFlood) {
+  const test::KnownIssue issue("is refused");
+  Floods floods;
+  SteadyTime now{1h};
+  for (SalvoKey salvo = 1; salvo <= 4; ++salvo)
+    EXPECT_FALSE(floods.refuses(now += 150ms, {"automation", salvo, 500, true, true}))
+        << salvo << " is refused";
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ TEST(FullLinks, AFirstRouteMustFitBesideADeadNodes) {
   ends.insert(ends.rfind(']'), R"(, { name = "added", node = "out2", route = "cam2" })");
   const Plant next = parse_plant(narrow_hall(kRoomForTwo, kRoomForTwo) + ends);
   const auto links = rig.registry(rig.follower()).annals().values_at(registry::Topic::link, PlantTime::max());
-  EXPECT_THAT(diagnosis::judge_change(rig.plant, next, *rig.status(rig.follower()), links).objection,
+  EXPECT_THAT(diagnosis::judge_change(rig.plant, next, *rig.status(rig.follower()), links, 0).objection,
               HasSubstr("lacks capacity"));
 }
 

@@ -63,21 +63,37 @@ TEST_F(Lead, AllowsForASlowNodeFromTheFirstSalvoAndOnlyWhileItIsSlow) {
   EXPECT_LT(lead(take({"mon1", "far1"})), 40ms);
 }
 
-TEST_F(Lead, TheRestDoNotWaitForANodeThatIsOverTwoFramesBehindAndTheReplySaysSo) {
+TEST_F(Lead, ANodeThatIsAFewFramesBehindDoesNotSplitTheSalvo) {
   hold_up("out2", 90ms);
   run(1500ms);
   const Answer answer = take({"mon1", "far1"});
+  EXPECT_LT(lead(answer), 90ms + 40ms);
+  EXPECT_EQ(answer->routes[1].frame, answer->routes[0].frame);
+  EXPECT_EQ(missed(), 0);
+  EXPECT_EQ(playing("far1"), "cam2 cam2");
+  EXPECT_LT(lead(take({"mon1", "mon2"})), 40ms);
+}
+
+TEST_F(Lead, TheRestDoNotWaitForANodeThatIsFurtherBehindThanTheBoundAndTheReplySaysSo) {
+  hold_up("out2", 350ms);
+  run(2500ms);
+  const Answer answer = take({"mon1", "far1"});
   EXPECT_LT(lead(answer), 40ms);
+  EXPECT_EQ(answer->routes[0].reason, "");
+  EXPECT_THAT(answer->routes[1].reason, HasSubstr(R"("out2", was not ready in time, so it may cut later)"));
   EXPECT_FALSE(answer->routes[0].rescheduled);
   EXPECT_TRUE(answer->routes[1].rescheduled);
   EXPECT_GT(answer->routes[1].frame, answer->routes[0].frame + 2);
-  EXPECT_THAT(answer->routes[1].reason, HasSubstr(R"(cuts later than the rest: its node, "out2")"));
   EXPECT_EQ(missed(), 0);
   EXPECT_EQ(playing("far1"), "cam2 cam2");
 }
 
-TEST_F(Lead, ALockJustAfterATakeKeepsItAtASlowNode) {
-  hold_up("out2", 300ms);
+// The parameter is how far behind it is: the rest wait for the first, and leave the second behind.
+class SlowNodeLock : public Lead, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Lead, SlowNodeLock, testing::Values(300, 400));
+
+TEST_P(SlowNodeLock, KeepsTheTakeJustBeforeIt) {
+  hold_up("out2", GetParam() * 1ms);
   run(2500ms);
   const std::vector<RouteRequest> far{{plant.destination_ids.at("far1")}};
   for (int round = 0; round < 10; ++round) {
@@ -85,7 +101,7 @@ TEST_F(Lead, ALockJustAfterATakeKeepsItAtASlowNode) {
     const auto id = [&](const char* verb) { return fmt::format("{}{}", verb, round); };
     const Answer answer =
         submit(leader(), {.id = id("take"), .routes = {route("mon1", source), route("far1", source)}});
-    ASSERT_TRUE(answer->routes[1].rescheduled);
+    ASSERT_TRUE(GetParam() == 300 ? lead(answer) > 290ms : lead(answer) < 100ms);
     submit(leader(), {.id = id("lock"), .routes = far, .intent = ask::Lock{}});
     run(1503ms);
     EXPECT_EQ(playing("far1"), fmt::format("{0} {0}", source));

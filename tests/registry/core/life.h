@@ -12,6 +12,12 @@ class Life : public Operations {
       return from != id && to != id;
     };
   }
+  // It still says that it is ready for a salvo, as if it were cut off just after that.
+  void cut_off_but_for_arming(const std::string& node) {
+    tap = [id = process(node)](ProcessId from, ProcessId to, std::string_view bytes) {
+      return (from != id && to != id) || is_of_arming(bytes);
+    };
+  }
   void heal() {
     tap = {};
     run(1500ms);

@@ -233,6 +233,12 @@ TEST_F(Operations, ASavedSalvoIsNeverFiredOrReplacedFromAnOldReading) {
   EXPECT_EQ(fire(registry(follower()).library()->find("wall")->revision())->outcome, Outcome::accepted);
 }
 
+TEST_F(Operations, TheRoutesOfALargePlantCanBeSaved) {
+  const std::string routes(5 << 20, ' ');
+  ASSERT_EQ(submit(by("ada", {}, ask::Save{.name = "all", .routes = routes}))->outcome, Outcome::accepted);
+  EXPECT_EQ(registry(fail_over()).library()->find("all")->routes().size(), routes.size());
+}
+
 TEST(Library, HasLimits) {
   registry::Library library;
   const auto put = [&](std::size_t name, std::size_t bytes) {
@@ -244,7 +250,7 @@ TEST(Library, HasLimits) {
   EXPECT_THAT(put(0, registry::kMaxSavedBytes + 1), HasSubstr("must fit"));
   for (std::size_t i = 0; i < registry::kMaxSavedSalvos; ++i) ASSERT_EQ(put(i, 0), "");
   EXPECT_THAT(put(registry::kMaxSavedSalvos, 0), HasSubstr("delete some"));
-  for (std::size_t i = 0; i < 8; ++i) ASSERT_EQ(put(i, registry::kMaxSavedBytes), "");
+  for (std::size_t i = 0; i < 4; ++i) ASSERT_EQ(put(i, registry::kMaxSavedBytes), "");
   EXPECT_THAT(put(8, 1), HasSubstr("delete some"));
   library.erase("0");
   EXPECT_EQ(put(8, 1), "");

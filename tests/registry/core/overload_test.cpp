@@ -31,12 +31,12 @@ struct Flood : testing::Test, Rig {
     }
   }
 
-  void slow_disks(Nanos time) {
+  void slow_disks(Nanos time, Nanos by = 200ms) {
     sim.inject({.kind = FaultKind::disk_slow,
                 .start = sim.now(),
                 .end = sim.now() + time,
                 .targets = plant.replicas,
-                .amount = 100ms});
+                .amount = by});
   }
 
   ProcessId via = 0;
@@ -83,6 +83,28 @@ TEST_F(Flood, OfSmallSalvosCutsOnTheNamedFramesWithFewerPushes) {
   EXPECT_EQ(counter(leader(), "takes_renamed"), 0U);
 }
 
+// Each hold-up is over too soon for the last few salvos to show it.
+TEST_F(Flood, MissesNoFrameForHoldUpsThatKeepComing) {
+  std::size_t copies = 0;
+  tap = [&, node = process("out1"), lead = leader()](ProcessId from, ProcessId to, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    copies += from == lead && to == node && message.parse(bytes) && message->has_push() ? 1 : 0;
+    return true;
+  };
+  for (; sent < 4000; ++sent, run(500us)) {
+    if (sent % 600 == 300) slow_disks(8ms, 16ms);
+    if (sent == 1000) copies = 0;
+    SalvoRequest request{.id = std::to_string(sent)};
+    for (std::size_t i = sent * 10; i < sent * 10 + 10; ++i)
+      request.routes.push_back(route(fmt::format("mon{}", 1 + i % 200), "cam2"));
+    on(via, [=, this](LocalTime now) { registry(via).submit(now, request, [](const Answer&) {}); });
+  }
+  run(1s);
+  EXPECT_EQ(counter(leader(), "routes_accepted"), 10 * sent);
+  EXPECT_EQ(counter(via, "entries_late"), 0U);
+  EXPECT_LT(copies, 100U);
+}
+
 TEST_F(Flood, TheResendOfAWaitingRequestIsNotCalledRejected) {
   slow_disks(2s);
   while (refused.empty() && sent < 1000) send_for(1ms, 1ms);
@@ -116,6 +138,13 @@ TEST_F(Flood, ANodesRequestThatIsShedIsNotCalledRejected) {
 TEST_F(Flood, LightTrafficWaitsForSlowDisks) {
   slow_disks(2s);
   send_for(2s, 10ms);
+  run(1s);
+  EXPECT_EQ(accepted, sent);
+}
+
+TEST_F(Flood, IsNotRefusedWhileItIsServedInATenthOfASecond) {
+  slow_disks(2s, 60ms);
+  send_for(2s, 500us);
   run(1s);
   EXPECT_EQ(accepted, sent);
 }

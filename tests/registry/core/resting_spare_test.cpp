@@ -7,7 +7,7 @@ namespace fabric::test {
 namespace {
 
 // The stream that plays in the end, if the replicas' disks take so long to store the take.
-int stream_after_waking(Nanos to_store) {
+int stream_after_waking(Nanos to_store, std::optional<ChannelRange> channels = {}) {
   SpareRig rig(R"(
     source = [{ name = "cam1" },
               { name = "spare", node = "out1", spare = true, input_buffer = "2s", sync_by_arrival = true }]
@@ -25,7 +25,9 @@ int stream_after_waking(Nanos to_store) {
                   .end = rig.sim.now() + 1500ms,
                   .targets = {rig.plant.replicas.begin(), rig.plant.replicas.end()},
                   .amount = to_store});
-  rig.submit({.id = "wake", .routes = {rig.sound("far", "spare")}});
+  RouteRequest wake = rig.sound("far", "spare");
+  wake.flows.back() = with_channels(wake.flows.back(), channels);
+  rig.submit({.id = "wake", .routes = {wake}});
   rig.run(10s);
   EXPECT_EQ(rig.lookup("wake")->outcome, Outcome::accepted);
   return rig.heard["far"].last;
@@ -35,6 +37,10 @@ TEST(SpareAtRest, ATakeWaitsForItsLongBuffer) { EXPECT_EQ(stream_after_waking(1m
 
 TEST(SpareAtRest, SoDoesOneThatIsStoredLate) {
   EXPECT_EQ(stream_after_waking(2s), 1) << "its stream never stopped";
+}
+
+TEST(SpareAtRest, SoDoesOneThatNamesItsChannels) {
+  EXPECT_EQ(stream_after_waking(2s, ChannelRange{}), 1) << "its stream never stopped";
 }
 
 }  // namespace

@@ -32,6 +32,11 @@ inline constexpr std::string_view kCameras = R"(
   destination = [{ name = "mon{1..4}", node = "out1", route = "cam1" }, { name = "far{1..4}", node = "out2", route = "cam1" }]
 )";
 
+inline bool is_of_arming(std::string_view control) {
+  Pooled<pb::Control> message;
+  return message.parse(control) && (message->has_hint() || message->has_ready());
+}
+
 class Rig {
   std::map<ProcessId, std::shared_ptr<const Plant>> others_kept_;  // first, to outlive the processes
 

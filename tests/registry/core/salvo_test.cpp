@@ -388,7 +388,7 @@ TEST(LargeSalvo, GetsTimeForItsBackfillAndPastAThousandRoutesNoHints) {
   hall +=
       R"(link = [{ a = "{reg1,reg2,reg3,in,out1,out2}", b = "hub", plane = "red", capacity = "1000Gbit/s" }])";
   Rig rig(R"(
-             source = [{ name = "cam{1..200}" }]
+             source = [{ name = "cam{1..1000}" }]
              destination = [{ name = "mon{1..1200}", node = "out1", link_offset = "300ms" }])",
           hall);
   rig.start(1500ms);
@@ -400,7 +400,8 @@ TEST(LargeSalvo, GetsTimeForItsBackfillAndPastAThousandRoutesNoHints) {
   };
   const auto lead = [](const Answer& answer) { return answer->time - answer->asked; };
   EXPECT_LT(lead(salvo(200, 4, true)), 40ms);
-  EXPECT_GT(lead(salvo(200, 200, true)), 60ms);
+  EXPECT_LT(lead(salvo(200, 200, true)), 40ms);  // it waits only for a fifth of that past
+  EXPECT_GT(lead(salvo(1000, 1000, true)), 60ms);
 
   int hints = 0;
   rig.tap = [&](ProcessId, ProcessId, std::string_view bytes) {

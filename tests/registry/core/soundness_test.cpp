@@ -147,9 +147,21 @@ TEST_F(Unsound, AFolderThatHoldsSuchAnEntryOpensAndItsIdStaysRefused) {
   EXPECT_EQ(submit({.id = "next", .routes = {route("mon1", "cam2")}})->outcome, Outcome::accepted);
 }
 
+TEST_F(Unsound, ASaveThatWasTooLargeInItsDayStaysRefused) {
+  pb::Entry entry;
+  entry.set_format(kStoredFormat);
+  encode(SalvoResult{.id = "old", .outcome = Outcome::accepted, .verb = Verb::save},
+         *entry.mutable_salvo()->mutable_result());
+  encode(Intent(ask::Save{.name = "wall", .routes = std::string(2 << 20, ' ')}),
+         *entry.mutable_salvo()->mutable_intent());
+  on(leader(), [&](LocalTime now) { registry(leader()).log().propose(now, entry.SerializeAsString()); });
+  run(1s);
+  EXPECT_THAT(lookup("old")->reason, testing::HasSubstr("must fit in 1048576"));
+}
+
 TEST_F(Unsound, RequestsThatCannotBeRecordedAreRefusedWithTheCause) {
   const std::string large(log::kMaxEntryBytes, 'x');
-  const std::uint64_t running = catalog_digest(make_catalog(plant));
+  const std::uint64_t running = catalog_digest(plant);
   for (const SalvoRequest& request :
        {SalvoRequest{.id = "take", .routes = {route("mon1", "cam2"), {.refusal = large}}},
         SalvoRequest{.id = "lock", .routes = {{0}}, .intent = ask::Lock{large}},

@@ -46,9 +46,11 @@ class SpareStreams : public testing::Test, protected SpareRig {
     cancel("cancelled");
   }
 
-  // In an all-or-nothing salvo, whose other take is for a node that has just been cut off.
+  // In an all-or-nothing salvo, whose other take is for a node that is cut off once it is ready.
   void leave_beside_an_unheard_take() {
-    cut_off(process("out2"));
+    tap = [id = process("out2")](ProcessId from, ProcessId to, std::string_view bytes) {
+      return (from != id && to != id) || is_of_arming(bytes);
+    };
     RouteRequest other = route("far", "cam1");
     std::ranges::fill(other.flows, kNoFlow);
     submit({.id = "both", .require_all = true, .routes = {sound("mon1", "cam1"), other}});

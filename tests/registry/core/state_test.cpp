@@ -7,6 +7,7 @@
 #include "control/catalog.h"
 #include "control/codec.h"
 #include "control/digest.h"
+#include "registry/state/heading.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::registry {
@@ -71,7 +72,9 @@ TEST_F(Stored, ASnapshotKeepsLocksOverridesSavedSalvosDrainsAndWhatUndoNeeds) {
   edit("ada", ask::Lock{});
   edit("bob", ask::Lock{});
   edit("bob", ask::Save{.name = "wall", .routes = "[]"});
-  edit("bob", ask::Drain{"hub"});
+  ask::Drain drain{"hub"};
+  drain.judged.revision = state.revision();
+  edit("bob", drain);
 
   State copy;
   copy.restore(pieces(state.snapshot()));
@@ -81,6 +84,80 @@ TEST_F(Stored, ASnapshotKeepsLocksOverridesSavedSalvosDrainsAndWhatUndoNeeds) {
   EXPECT_TRUE(copy.drains()->names.contains("hub"));
   EXPECT_EQ(copy.timeline(0).last_salvo, digest("a"));
   EXPECT_TRUE(std::ranges::equal(copy.timeline(0).before_last, plant.destinations[0].first_route));
+}
+
+TEST_F(Stored, ACutAfterAnUnconfirmedTakeIsFromWhatItsNodeStates) {
+  for (const std::string id : {"stated", "silent", "stored by 0.8.0"}) {
+    fired_salvo("before " + id, 0);
+    pb::Entry entry;
+    pb::SettleEntry& settle = *entry.mutable_settle();
+    for (const SourceId source : {1, 2}) {
+      salvo(source == 1 ? "overtaken by " + id : id, 0, source);
+      settle.add_destinations(0);
+      settle.add_entries(state.revision());
+    }
+    settle.set_trusts_from(id != "stored by 0.8.0");
+    settle.add_reported(0);
+    settle.add_reports()->set_state(static_cast<std::uint32_t>(TakeState::unknown));
+    if (id != "silent") {
+      settle.add_reported(1);
+      pb::TakeReport& cut = *settle.add_reports();
+      cut.set_state(static_cast<std::uint32_t>(TakeState::cut));
+      cut.set_frame(100);
+      append_flows(*cut.mutable_from(), plant.sources[0].flows);
+      append_flows(*cut.mutable_to(), plant.sources[2].flows);
+    }
+    apply(entry);
+    EXPECT_EQ(state.history().record(digest(id))->result.routes.at(0).levels.at(0).from,
+              id == "stated" ? plant.sources[0].flows[0] : kKeepFlow);
+  }
+}
+
+// The node holds the resend's take for one output, and has finished with that for the other.
+TEST_F(Stored, ASalvoThatWasNeverCommittedGetsTheFrameOfItsResend) {
+  const auto version_for = [&](FrameNumber frame) {
+    return SalvoResult{.id = "twice",
+                       .outcome = Outcome::accepted,
+                       .frame = frame,
+                       .time = due_at(plant.destinations[0], frame),
+                       .routes = {{.destination = 0, .frame = frame}, {.destination = 1, .frame = frame}}};
+  };
+  const FrameNumber logged{100};
+  const FrameNumber resent{150};
+  const Flows flows(plant.sources[1].flows.begin(), plant.sources[1].flows.end());
+  pb::Entry first;
+  encode(version_for(logged), *first.mutable_salvo()->mutable_result());
+  for (int route = 0; route < 2; ++route) append_flows(*first.mutable_salvo()->mutable_flows(), flows);
+  apply(first);
+  state.await_adoption("out1", {});
+
+  const Record resend{digest("twice"), 0, state.revision(), version_for(resent)};
+  Timeline waiting = state.timeline(0);
+  waiting.takes.at(0).place = waiting.takes.at(0).frame = resent;
+  Timeline finished = state.timeline(1);
+  fold(finished, waiting.takes.at(0), resend.result.time);
+  finished.takes.clear();
+  pb::Entry entry;
+  entry.set_format(kStoredFormat);
+  entry.set_made(epoch_ns(resend.result.time + 1s));
+  pb::AdoptEntry& adoption = *entry.mutable_adopt();
+  adoption.set_node("out1");
+  adoption.set_recovered(state.revision());
+  encode_heading(resend, *adoption.add_salvos());
+  encode(0, waiting, *adoption.add_timelines());
+  encode(1, finished, *adoption.add_timelines());
+
+  for (const bool redates : {true, false}) {  // as an entry of an earlier release does not
+    State copy;
+    copy.restore(pieces(state.snapshot()));
+    adoption.set_redates_salvos(redates);
+    copy.apply(entry);
+    const SalvoResult& salvo = copy.history().record(resend.key)->result;
+    EXPECT_EQ(salvo.frame, redates ? resent : logged);
+    EXPECT_EQ(salvo.routes.at(0).frame, resent);
+    EXPECT_EQ(salvo.routes.at(1).frame, resent);
+    EXPECT_EQ(salvo.routes.at(1).rescheduled, !redates);
+  }
 }
 
 TEST_F(Stored, HistoryIsBoundedButKeepsWhatIsPendingAndStopsOldResends) {
@@ -376,8 +453,9 @@ TEST_F(Stored, TheRecordKeepsTheNamesOfWhatIsRemovedAndNeverSaysThatItsWaitingTa
     if (running) {
       encode({.id = "apply", .outcome = Outcome::accepted, .verb = Verb::new_edition},
              *entry.mutable_salvo()->mutable_result());
-      encode(Intent(ask::NewEdition{.catalog = next.SerializeAsString(), .running = copy.catalog_digest()}),
-             *entry.mutable_salvo()->mutable_intent());
+      ask::NewEdition edition{.catalog = next.SerializeAsString(), .running = copy.catalog_digest()};
+      edition.judged.revision = copy.revision();
+      encode(Intent(edition), *entry.mutable_salvo()->mutable_intent());
       entry.mutable_salvo()->set_force(true);
       entry.mutable_salvo()->set_binds_from(epoch_ns(PlantTime{1h}));
     } else {

@@ -118,7 +118,6 @@ class Story {
     pb::Catalog::Shape& shape = *catalog.add_shapes();
     shape.set_rate_num(50);
     shape.set_rate_den(1);
-    *catalog.add_shapes() = shape;  // of what has been removed
     for (const char* level : {"video", "audio"}) shape.add_levels()->set_name(level);
     for (FlowId flow = 0; flow < kSources * kLevels; ++flow) {
       if (flow % kLevels == 0) catalog.add_sources()->set_name("cam" + std::to_string(flow));
@@ -133,11 +132,16 @@ class Story {
 
   // It removes a destination, or replaces it by another of its name.
   void edition(pb::SalvoEntry& entry) {
-    pb::Catalog catalog = state_.catalog();
+    pb::Catalog catalog;
+    catalog.ParseFromString(state_.catalog().bytes());
+    catalog.clear_digest();
     pb::Catalog::Item& removed = *catalog.mutable_destinations(static_cast<int>(some_destination()));
     const std::string name = removed.name();
     removed.Clear();
-    removed.set_shape(1);
+    removed.set_shape(catalog.shapes_size());
+    pb::Catalog::Shape& bare = *catalog.add_shapes();
+    bare.set_rate_num(50);
+    bare.set_rate_den(1);
     if (!one_in(3)) add_destination(catalog, name.empty() ? "new" + std::to_string(ids_) : name);
     encode(begin(Verb::new_edition), *entry.mutable_result());
     encode(ask::NewEdition{"", catalog.SerializeAsString(), state_.catalog_digest(), {state_.revision()}},
@@ -176,6 +180,7 @@ class Story {
     entry.set_node(state_.catalog().processes(static_cast<int>(node)));
     entry.set_recovered(recovered_);
     entry.set_spares_resends(true);
+    entry.set_redates_salvos(one_in(2));
     entry.set_dates_locks(!one_in(4));
     for (DestinationId id = 0; id < std::min(state_.destinations(), at_nodes_.destinations()); ++id) {
       const Timeline& held = at_nodes_.timeline(id);
@@ -269,6 +274,7 @@ class Story {
 
   void settle(pb::SettleEntry& entry) {
     const DestinationId id = some_destination();
+    entry.set_trusts_from(one_in(2));
     entry.add_aired()->set_destination(id);
     entry.mutable_aired(0)->set_key(some_key());
     for (const Take& take : state_.timeline(id).takes) {

@@ -73,6 +73,27 @@ TEST_F(Life, ButItDoesOnOneThatItHadCutWhileTheDisksAreTooSlowToRecordThat) {
   EXPECT_EQ(playing("mon1"), "cam3 cam3");
 }
 
+TEST_F(Life, ALockStopsATakeForADeadNodeThoughTheLeaderHasRestartedSince) {
+  const ProcessId node = process("out1");
+  sim.kill(node, false);
+  take("cam3");
+  run(1s);
+  for (const ProcessId replica : plant.replicas) {  // in turn, so that there is always a quorum
+    sim.kill(replica, false);
+    run(1s);
+    sim.start(replica);
+    run(1s);
+  }
+  const SalvoRequest request = lock("bob", "mon1");
+  post(request);
+  run(3s);
+  sim.start(node);
+  run(3s);
+  ASSERT_EQ(lookup(request.id)->outcome, Outcome::accepted);
+  EXPECT_NE(playing("mon1"), "cam3 cam3") << "it aired through the lock";
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+}
+
 TEST_F(Life, AStoppedTakeOutlastsTheLeader) {
   cut_off("out1");
   const std::string id = take("cam3");
@@ -177,7 +198,7 @@ TEST_F(Life, ALockOrCancelNeverSplitsAnAllOrNothingSalvo) {
 }
 
 TEST_F(Life, ALockStopsOnlyItsOwnTakeOfAnAllOrNothingSalvoThatIsOnAir) {
-  cut_off("out2");
+  cut_off_but_for_arming("out2");
   SalvoRequest salvo = by("ada", {route("mon1", "cam2"), route("far1", "cam2"), route("far2", "cam2")});
   salvo.require_all = true;
   submit(salvo);
@@ -215,6 +236,29 @@ TEST_F(Life, ATakeThatACutOffNodeFiredIsPutBackAndBothAreOnRecord) {
   const auto now = status(leader());
   const auto& records = now->contents().records;
   EXPECT_THAT(as_run(records[records.end() - 1]->result.id), ElementsAre("cam2>cam1", "cam2>cam1"));
+}
+
+// The later has one level, which the earlier has lost to it.
+TEST_F(Life, APutBackGivesALevelToTheOtherSalvoOfItsFrameOnlyIfThatStands) {
+  for (const bool both : {true, false}) {
+    std::vector salvos{by("ada", {route("mon1", "cam2")}), by("ada", {route("mon1", "cam3")})};
+    salvos[1].routes[0].flows[0] = kKeepFlow;
+    const FrameNumber frame = frame_in(500ms);
+    for (SalvoRequest& each : salvos) {
+      each.frame = frame;
+      submit(each);
+    }
+    run(20ms);
+    cut_off("out1");
+    cancel(salvos[1].id);
+    if (both) cancel(salvos[0].id);
+    run(1s);
+    ASSERT_EQ(playing("mon1"), "cam2 cam3");
+    tap = {};
+    std::set<std::string> played;
+    for (int look = 0; look < 400; ++look, run(5ms)) played.insert(playing("mon1"));
+    EXPECT_THAT(played, testing::UnorderedElementsAre("cam2 cam3", both ? "cam1 cam1" : "cam2 cam2"));
+  }
 }
 
 TEST_F(Life, UndoGoesBackToWhatPlayedHoweverSoonItIsAsked) {

@@ -47,9 +47,9 @@ class QueryLimit : public testing::Test {
 
 TEST_F(QueryLimit, QuestionsThatTheAsRunLogsThreadHasNoRoomForAreRefused) {
   const std::size_t most = http::Limits{}.queued_queries;
-  ask("/api/v1/as-run?all=true&limit=100000", 500);
+  ask("/api/v1/as-run?all=true&limit=100000", 2 * most);
   EXPECT_EQ(waiting_for_reader.size(), most);
-  ASSERT_EQ(replies.size(), 500 - most);
+  ASSERT_EQ(replies.size(), most);
   for (const Builder& build : replies) EXPECT_THAT(build().body, testing::HasSubstr("too many queries"));
 }
 

@@ -4,7 +4,6 @@
 #include "registry/admission/check_plant.h"
 #include "registry/diagnosis/drain.h"
 #include "registry/diagnosis/why.h"
-#include "tests/known_issue.h"
 #include "tests/registry/diagnosis/small_plant.h"
 
 namespace fabric::test {
@@ -30,6 +29,9 @@ std::string across(std::string_view red, std::string_view blue, int offset_ms) {
 
 constexpr std::string_view kUnstated = R"(hidden_delay = "30ms")";
 constexpr std::string_view kLatencyAlone = R"(hidden_delay = "30ms", latency = "30ms")";
+constexpr std::string_view kUneven = R"(hidden_delay = "30ms", max_asymmetry = "60ms")";
+constexpr std::string_view kStatedUneven =
+    R"(hidden_delay = "30ms", latency = "30ms", max_asymmetry = "60ms")";
 constexpr std::string_view kStated = R"(hidden_delay = "30ms", latency = "30ms", max_asymmetry = "1ms")";
 
 Answer take_spare(SmallPlant& rig) {
@@ -42,7 +44,7 @@ int offset_asked_for(const diagnosis::Finding& finding) {
 }
 
 TEST(RealLinks, ARouteThatCannotPlayIsRefusedAndExplainedAndPlaysAtTheOffsetThatIsAskedFor) {
-  for (const std::string_view link : {kUnstated, kLatencyAlone}) {
+  for (const std::string_view link : {kUneven, kStatedUneven}) {
     SCOPED_TRACE(link);
     SmallPlant rig(across(link, link, 55));
     EXPECT_EQ(rig.row("mon").status, Liveness::marked);
@@ -54,7 +56,7 @@ TEST(RealLinks, ARouteThatCannotPlayIsRefusedAndExplainedAndPlaysAtTheOffsetThat
     for (const diagnosis::Finding& finding : findings) {
       EXPECT_THAT(finding.cause, HasSubstr("links of unknown asymmetry"));
       EXPECT_EQ(finding.clock, "out");
-      EXPECT_EQ(finding.hop, link == kUnstated ? "venue-red - room-red" : "");
+      EXPECT_EQ(finding.hop, link == kUneven ? "venue-red - room-red" : "");
     }
 
     SmallPlant mended(across(link, link, offset_asked_for(findings[0])));
@@ -65,15 +67,18 @@ TEST(RealLinks, ARouteThatCannotPlayIsRefusedAndExplainedAndPlaysAtTheOffsetThat
   }
 }
 
-TEST(RealLinks, StatingTheAsymmetryGivesTheTimeBack) {
-  SmallPlant rig(across(kStated, kStated, 35));
-  EXPECT_EQ(rig.marked_in(3s), 0);
-  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::accepted);
+TEST(RealLinks, ALongLinkCostsOnlyItsDelay) {
+  for (const std::string_view link : {kUnstated, kLatencyAlone, kStated}) {
+    SCOPED_TRACE(link);
+    SmallPlant rig(across(link, link, 35));
+    EXPECT_EQ(rig.marked_in(3s), 0);
+    EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::accepted);
+  }
 }
 
 // By the plant file, slots would do.
 TEST(RealLinks, ARouteThatIsTightOnlyAsMeasuredIsHurried) {
-  constexpr std::string_view kShort = R"(hidden_delay = "12ms")";
+  constexpr std::string_view kShort = R"(hidden_delay = "24ms")";
   SmallPlant rig(across(kShort, kShort, 30));
   const std::uint64_t before = rig.counter(rig.process("in"), "sends_hurried");
   EXPECT_EQ(rig.marked_in(3s), 0);
@@ -153,17 +158,19 @@ TEST(RealLinks, ForceTakesNoRouteThatThePlantFileShowsToBeTooLong) {
   EXPECT_EQ(forced->routes.at(0).state, TakeState::rejected);
 }
 
-TEST(RealLinks, AQueueOnTheMediasWayCountsInFull) {
+TEST(RealLinks, AQueueOnTheMediasWayCountsInFullAndIsNamed) {
   SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
   delay(rig, "venue", "room", 60ms, 10s, true);
   rig.run(3s);
   ASSERT_EQ(rig.row("mon").status, Liveness::marked);
   EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected);
+  const std::vector<diagnosis::Finding> findings = why(rig);
+  ASSERT_FALSE(findings.empty());
+  EXPECT_THAT(findings[0].cause, testing::ContainsRegex(R"(measures 61.* toward "room-)"));
   EXPECT_THAT(why(rig).at(0).cause, HasSubstr("takes up to 6"));
 }
 
-TEST(RealLinks, KnownIssueSoDoesOneOnTheSourcesOwnLink) {
-  const test::KnownIssue issue("it is accepted");
+TEST(RealLinks, SoDoesOneOnTheSourcesOwnLink) {
   SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", 40));
   rig.sim.inject({.kind = FaultKind::link_impair,
                   .start = rig.sim.now(),
@@ -173,7 +180,7 @@ TEST(RealLinks, KnownIssueSoDoesOneOnTheSourcesOwnLink) {
                   .impairment = {.delay = 45ms}});
   rig.run(3s);
   ASSERT_EQ(rig.row("mon").status, Liveness::marked);
-  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected) << "it is accepted";
+  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::rejected);
 }
 
 // Within minutes the clocks hide half of it, and lean by that half.
@@ -190,16 +197,100 @@ TEST(RealLinks, AQueueThatLastsIsNotCountedTwice) {
   }
 }
 
-// The root is in the venue, so the room's clock leans both ways.
-TEST(RealLinks, KnownIssueARouteWithinAFarNodePlays) {
-  const test::KnownIssue issue("rig.marked_in(1s)");
+// The room's clocks give way to the queue over two minutes, and lean. One that restarts does so at once.
+TEST(RealLinks, AQueueOnTheMediasWayCountsOnceWhateverTheClocksMakeOfIt) {
+  for (const std::string restarted : {"", "out", "room-red"}) {
+    for (const int offset_ms : {24, 30}) {
+      SCOPED_TRACE(fmt::format("{} at {} ms", restarted, offset_ms));
+      SmallPlant rig(across(R"(delay = "1ms")", R"(delay = "1ms")", offset_ms));
+      delay(rig, "venue", "room", 24ms, 200s, true);
+      rig.run(restarted.empty() ? 130s : 2s);
+      if (!restarted.empty()) {
+        rig.sim.kill(rig.process(restarted), false);
+        rig.sim.start(rig.process(restarted));
+      }
+      rig.run(5s);
+      const bool fits = offset_ms == 30;
+      EXPECT_EQ(rig.marked_in(1s) == 0, fits);
+      EXPECT_EQ(take_spare(rig)->routes.at(0).state, fits ? TakeState::accepted : TakeState::rejected);
+    }
+  }
+}
+
+// The root is in the venue.
+TEST(RealLinks, ARouteWithinAFarNodePlays) {
   std::string plant = across(kUnstated, kUnstated, 40);
   constexpr std::string_view kSources = R"(source = [{ name = "cam", node = "in",)";
   plant.replace(plant.find(kSources), kSources.size(),
                 R"(source = [{ name = "far", node = "in", video = "small" }, { name = "cam", node = "out",)");
   SmallPlant rig(plant);
-  EXPECT_THAT(take_spare(rig)->routes.at(0).reason, HasSubstr("so it needs 6"));
+  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::accepted);
   EXPECT_EQ(rig.marked_in(1s), 0);
+}
+
+TEST(RealLinks, ALossyLinkIsNamed) {
+  SmallPlant rig(across(kUnstated, kUnstated, 100));
+  rig.impair("venue-blue", "room-blue", {.loss = 0.05});
+  rig.run(5s);
+  EXPECT_EQ(rig.row("mon").protection, Protection::single);
+  const std::vector<diagnosis::Finding> findings = why(rig);
+  ASSERT_FALSE(findings.empty());
+  EXPECT_EQ(findings[0].hop, "venue-blue - room-blue");
+  EXPECT_THAT(findings[0].cause, testing::ContainsRegex("loses about [2-9](\\.[0-9]+)?%"));
+}
+
+TEST(RealLinks, JitterIsMeasuredAndAloneRefusesNoTake) {
+  SmallPlant rig(across(kUnstated, kUnstated, 36));
+  rig.impair("venue-red", "room-red", {.jitter = 8ms});
+  rig.impair("venue-blue", "room-blue", {.jitter = 8ms});
+  rig.run(5s);
+  Paths paths(rig.plant);
+  paths.set_measurements(rig.status(rig.process("reg"))->contents().measured);
+  const Nanos jitter = paths.figures_in(paths.path(rig.process("out"), 0, Plane::red).at(1)).jitter;
+  EXPECT_GT(jitter, 4ms);
+  EXPECT_LE(jitter, 8ms);
+  EXPECT_EQ(take_spare(rig)->routes.at(0).state, TakeState::accepted);
+}
+
+TEST(RealLinks, AFullLinkRefusesANewFlowOnlyIfNoOtherPlaneHasRoom) {
+  SmallPlant rig(across(kUnstated, kUnstated, 100));
+  Paths paths(rig.plant);
+  Admission admission(rig.plant, paths);
+  const DestinationId spare = rig.plant.destination_ids.at("spare");
+  const Route route{0, 1};
+  const auto fill = [&](Plane plane, std::int64_t rate) {
+    paths.set_figures(paths.way_in(paths.path(rig.process("out"), 0, plane).at(1)), {.rate = rate});
+    return admission.check(spare, route);
+  };
+  EXPECT_EQ(fill(Plane::red, 100'000).refusal, "");
+  const Admitted refused = fill(Plane::blue, 100'000);
+  EXPECT_THAT(refused.refusal, HasSubstr(R"(from "venue-blue" to "room-blue" is full)"));
+  EXPECT_TRUE(refused.slow);  // so it can be forced
+  EXPECT_FALSE(admission.check_roughly(spare, route, 2));
+  EXPECT_EQ(fill(Plane::blue, 100'000'000).refusal, "");
+}
+
+Nanos lean_of_output(SmallPlant& rig) {
+  return rig.status(rig.process("reg"))->contents().measured.leans[rig.process("out")].outputs_early;
+}
+
+TEST(RealLinks, ASiteThatRestartsBehindAQueueLeansForTheQueueAndNotForItsDistance) {
+  SmallPlant rig(across(kUnstated, kUnstated, 100));
+  delay(rig, "venue", "room", 40ms, 20s, true);
+  rig.run(2s);
+  for (const char* name : {"room-red", "room-blue", "out", "reg"}) {
+    rig.sim.kill(rig.process(name), false);
+    rig.sim.start(rig.process(name));
+  }
+  rig.run(6s);
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(lean_of_output(rig)), 20ms);
+}
+
+TEST(RealLinks, ARerouteThatIsAlikeBothWaysNeverMakesAClockLean) {
+  SmallPlant rig(across(kUnstated, kUnstated, 100));
+  delay(rig, "venue", "room", 20ms, 200s, false);
+  rig.run(100s);
+  EXPECT_EQ(lean_of_output(rig), 0ms);
 }
 
 std::vector<fabric::Finding> check(std::string_view rest) {
@@ -218,9 +309,10 @@ TEST(RealLinks, CheckCountsTheLeanThatTheFileImplies) {
         std::ranges::find(findings, fabric::Finding::Kind::first_route, &fabric::Finding::kind);
     return found == findings.end() ? "" : found->message;
   };
-  EXPECT_THAT(first_route(R"(latency = "30ms")", 55), HasSubstr("so it needs 62"));
+  EXPECT_THAT(first_route(R"(latency = "30ms", max_asymmetry = "60ms")", 55), HasSubstr("so it needs 62"));
   EXPECT_THAT(first_route(R"(delay = "30ms", max_asymmetry = "60ms")", 55), HasSubstr("so it needs 62"));
-  EXPECT_EQ(first_route(R"(latency = "30ms")", 63), "");
+  EXPECT_EQ(first_route(R"(latency = "30ms", max_asymmetry = "60ms")", 63), "");
+  EXPECT_EQ(first_route(R"(latency = "30ms")", 35), "");
   EXPECT_EQ(first_route(R"(latency = "30ms", max_asymmetry = "1ms")", 35), "");
   EXPECT_EQ(first_route(kUnstated, 10), "");  // nothing but the runtime knows of it
 }

@@ -44,6 +44,18 @@ TEST(Repair, NorAreThoseThatComeInClumps) {
   EXPECT_EQ(rig.marked_in(4s), 0);
 }
 
+TEST(Repair, AStalledSourceIsNotAskedForWhatItIsAboutToSend) {
+  std::string text(kLossy);
+  SmallPlant rig(text.erase(text.find(", loss = 0.01"), 13));
+  rig.run(1s);
+  const std::uint64_t marked = rig.counter(rig.process("out"), "frames_marked");
+  rig.sim.set_paused(rig.process("remote"), true);
+  EXPECT_EQ(rig.counted_in(60ms, "packets_asked_again"), 0);
+  rig.sim.set_paused(rig.process("remote"), false);
+  EXPECT_EQ(rig.counted_in(1s, "packets_asked_again"), 0);
+  EXPECT_EQ(rig.counter(rig.process("out"), "frames_marked"), marked);
+}
+
 TEST(Repair, WhatARestartedSourceNeverSentHoldsUpNoLaterRepair) {
   std::string text(kLossy);
   SmallPlant rig(text.replace(text.find("320, height = 180"), 17, "640, height = 360"));
@@ -51,6 +63,28 @@ TEST(Repair, WhatARestartedSourceNeverSentHoldsUpNoLaterRepair) {
   rig.sim.start(rig.process("remote"));
   rig.run(1500ms);
   EXPECT_EQ(rig.marked_in(3s), 0);
+}
+
+TEST(Repair, AFlowThatMovesToAnotherCoreRouterLeavesNoHoleInItsPlane) {
+  SmallPlant rig(R"(
+    defaults.destination = { audio = "mono", link_offset = "100ms" }
+    router = [{ name = "{venue,core1,core2,border,access,blue}" }]
+    node = [{ name = "{in,out,other}" }]
+    link = [{ a = "access", b = "{reg,out,other,border}", plane = "red" }, { a = "venue", b = "in", plane = "red" },
+            { a = "{venue,border}", b = "core{1..2}", plane = "red", delay = "5ms" },
+            { a = "blue", b = "{reg,in,out,other}", plane = "blue", delay = "5ms" }]
+    source = [{ name = "cam{1..8}", node = "in", audio = "mono" }]
+    destination = [{ name = "mon{1..8}", node = "out", route = "cam{1..8}" }, { name = "wall{1..8}", node = "other" }])");
+  for (int i = 1; i <= 8; ++i) {
+    const std::string n = std::to_string(i);
+    rig.submit(rig.process("reg"), {.id = n, .routes = {rig.route("wall" + n, "cam" + n)}});
+  }
+  rig.run(2s);
+  rig.submit(
+      rig.process("reg"),
+      {.id = "drain", .intent = ask::Drain{"core1", {rig.status(rig.process("reg"))->revision(), ""}}});
+  EXPECT_EQ(rig.counted_in(2s, "packets_lost_red"), 0);
+  EXPECT_EQ(rig.status(rig.process("reg"))->process(rig.process("core1")).drain, Drain::drained);
 }
 
 TEST(SlowRates, AHealthySourceIsPresentAndItsOutputLive) {

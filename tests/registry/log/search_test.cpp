@@ -5,7 +5,7 @@
 #include <array>
 #include <bitset>
 
-#include "registry/log/feed.h"
+#include "registry/log/progress.h"
 #include "tests/registry/log/cluster.h"
 
 namespace fabric::log {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "plant/names.h"
+#include "routing/requests.h"
 #include "tests/web/api/studio.h"
 #include "web/api/json_text.h"
 #include "web/api/router.h"
@@ -96,6 +97,18 @@ TEST(ReadSalvo, ReadsEveryOption) {
   EXPECT_EQ(request.routes[1].refusal, "");
 }
 
+TEST(ReadSalvo, GivesAFreshIdToEachRequestThatHasNone) {
+  const std::string body = R"({"routes": [{"destination": "mon1", "source": "cam1"}]})";
+  const std::string id = read_salvo(body, names()).id;
+  EXPECT_EQ(checked_id(id), id);
+  EXPECT_NE(read_salvo(body, names()).id, id);
+}
+
+// Scripts pick an activation's id out of the history by this shape.
+TEST(FreshId, IsItsKindAnd24HexDigits) {
+  EXPECT_THAT(routing::fresh_id("nmos"), testing::MatchesRegex("nmos-[0-9a-f]{24}"));
+}
+
 TEST(ReadSalvo, RefusesAWholeRequestOfTheWrongShape) {
   const std::string good = R"({"destination": "mon1", "source": "cam1"})";
   const std::pair<std::string, std::string> cases[] = {
@@ -105,7 +118,7 @@ TEST(ReadSalvo, RefusesAWholeRequestOfTheWrongShape) {
       {"{\"id\": \"\xFF\"}", "malformed JSON"},
       {std::string(100'000, '['), "nested more than 16"},
       {"[]", "must be an object, not an array"},
-      {R"({"routes": [)" + good + "]}", R"("id" is missing)"},
+      {R"({"id": "", "routes": [)" + good + "]}", "1 to 128 bytes"},
       {R"({"id": "a"})", R"("routes" is missing)"},
       {R"({"id": 7})", R"("id" must be a string, not a number)"},
       {R"({"id": "a\nb"})", "control characters"},
@@ -168,7 +181,7 @@ TEST(Names, SuggestsAsNearANameAsAFullSearchOfALargePlant) {
 }
 
 TEST(NameIndex, FindsANameHoweverEitherSideStoresItsAccents) {
-  const NameIndex::Ids ids{{"r\u00E9gie", 0}, {"Bu\u0308hne", 1}};
+  const NameIds ids{{"r\u00E9gie", 0}, {"Bu\u0308hne", 1}};
   const NameIndex index("destination", ids);
   EXPECT_EQ(index.find("re\u0301gie"), 0U);
   EXPECT_EQ(index.find("B\u00DCHNE"), 1U);

@@ -30,14 +30,15 @@ FLAGS = [
 
 
 class Browser:
-    def __init__(self, width: int = 1280, height: int = 720) -> None:
+    def __init__(self, scratch: str, width: int = 1280, height: int = 720) -> None:
         options: Any = webdriver.ChromeOptions()
         options.binary_location = shutil.which("chromium") or "chromium"
         options.accept_insecure_certs = True
         options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
         for flag in FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
             options.add_argument(flag)
-        self.driver: Any = webdriver.Chrome(service=Service("chromedriver"), options=options)
+        service = Service("chromedriver", env={**os.environ, "TMPDIR": scratch})  # it leaves files there
+        self.driver: Any = webdriver.Chrome(service=service, options=options)
         self.resize(width, height)
 
     def resize(self, width: int, height: int) -> None:

@@ -116,6 +116,21 @@ class LongNames(WithConsole):
                 self.assertEqual(self.page.run(HIDDEN_CONTROLS), [])
 
 
+class CompressedPictures(WithConsole):
+    edits = {"height = 54": 'height = 54, codec = "h264", max_bit_rate = "1Mbit/s"',
+             "depth = 10": 'depth = 10, codec = "jpeg-xs", max_bit_rate = "1Mbit/s"', '"bars"': '"test"'}
+
+    def test_h264_is_decoded_and_jpeg_xs_is_named(self) -> None:
+        self.open("multiviewer")
+        read = """
+        const canvas = document.querySelector(arguments[0]);
+        return canvas ? canvas.getContext("2d").getImageData(100, 100, 1, 1).data[1] : 0;
+        """
+        canvas = named(".monitor", "mon1") + " canvas"
+        wait_until(lambda: 120 < self.page.run(read, canvas) < 140, "it is grey")
+        self.page.see(named(".monitor", "wall"), "cannot show this JPEG XS")
+
+
 class FastPictures(WithConsole):
     edits = {"house_rate = 25": "house_rate = 100", "width = 96, height = 54": "width = 32, height = 18"}
 

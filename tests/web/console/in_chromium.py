@@ -1,6 +1,7 @@
 """The console in Chromium, against a plant of real processes."""
 import os
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -73,6 +74,16 @@ class Panel(WithConsole):
         wait_until(timecode_follows_the_plant, "the output's timecode is the plant's")
         self.page.see(named(".monitor", "wall") + ' canvas[width="216"][height="7"]')
         wait_until(lambda: self.page.run(PIXEL, "wall", 0, 6) == [0, 0, 0, 255], "10-bit black is black")
+
+    def test_a_monitor_shows_the_tally_of_the_source_that_it_plays(self) -> None:
+        host, port = self.plant.processes["reg2"]["tally"].split(":")
+        with socket.socket(type=socket.SOCK_DGRAM) as mixer:
+            red_then_green = "1000 0000 0000  0000 d000 0000  0100 c200 0000"
+            mixer.sendto(bytes.fromhex(red_then_green), (host, int(port)))
+        self.open("multiviewer")
+        for source, colour in (("cam2", "green"), ("cam1", "red")):
+            self.plant.post({"routes": [{"destination": "mon1", "source": source}]})
+            self.page.see(named(".monitor", "mon1") + f'[data-tally="{colour}"]')
 
     def test_a_rejected_salvo_changes_nothing_and_says_why(self) -> None:
         self.open()

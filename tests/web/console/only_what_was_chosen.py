@@ -69,6 +69,16 @@ class GivenUp(WithSaved):
 
 
 class Gestures(WithSaved):
+    def test_channels_are_taken_of_one_source_and_not_of_the_next(self) -> None:
+        self.open()
+        self.page.click("[aria-label=Channels]")
+        self.page.type("1", Keys.TAB)
+        self.preset("mon1", "cam2")
+        self.page.take()
+        self.plant.wait_for("mon1", video="cam2", audio="cam2@1")
+        self.page.see(".tile", "A cam2@1")
+        self.assertEqual(self.page.value("Channels"), "")
+
     def test_a_second_click_on_cancel_spares_the_row_that_takes_its_place(self) -> None:
         first, second, third = (self.schedule_as("bo", 600 + n, f"mon{n}") for n in (1, 2, 3))
         self.open()

@@ -24,6 +24,16 @@ window.fetch = async (url, options) => {
 """
 
 
+class Gateways(WithConsole):
+    edits = {"source = [": """gateway = [{ name = "<b>feed", call = 11990, source = "guest" }]
+        source = [{ name = "guest", video.input = 11992, audio = false, data = false },"""}
+
+    def test_one_that_has_no_peer_is_listed_and_raises_an_alarm(self) -> None:
+        self.open("status")
+        self.page.see(".gateways p", "<b>feed calling")
+        self.page.see(".alarms li", "Gateway not live")
+
+
 class Troubles(WithConsole):
     def test_a_failed_take_is_shown_until_it_is_acknowledged(self) -> None:
         self.open("status")

@@ -35,7 +35,8 @@ class WithConsole(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.page = Browser()
+        # Chromium's helpers may still be writing as its folder is removed.
+        cls.page = Browser(cls.enterClassContext(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
         cls.addClassCleanup(cls.page.driver.quit)
         cls.plant = cls.start_plant()
         cls.addClassCleanup(cls.plant.stop)

@@ -1,6 +1,7 @@
 // Changes to a plant that runs in virtual time.
 #include "tests/web/editions/apply.h"
 
+#include "plant/change.h"
 #include "tests/known_issue.h"
 #include "web/editions/proposal.h"
 #include "web/editions/routes.h"
@@ -127,6 +128,41 @@ TEST(ApplyRace, ATakeAndAChangeThatWouldSpoilItsPathNeverBothSucceed) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
+struct LargePlant : Apply {
+  LargePlant()
+      : Apply(R"(source = [{ name = "cam{1..4}" }]
+                 destination = [{ name = "mon{1..4}", node = "out1", route = "cam1" },
+                                { name = "idle{1..1200}", node = "out1", video = false }])") {}
+};
+
+TEST_F(LargePlant, EveryReplicaBuildsTheEditionBeforeItsEntryWhichHoldsOnlyTheChange) {
+  std::set<ProcessId> built;
+  std::size_t largest_entry = 0;
+  tap = [&](ProcessId from, ProcessId, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    if (message.parse(bytes) && message->has_edition_built()) built.insert(from);
+    if (message->log().find("mon0") == std::string::npos) return true;
+    EXPECT_EQ(built.size(), 2);
+    largest_entry = std::max(largest_entry, bytes.size());
+    return true;
+  };
+  EXPECT_EQ(apply({kMoreMonitors}), "\"accepted\"");
+  EXPECT_GT(largest_entry, plant.edition.text.toml.size());
+  EXPECT_LT(largest_entry, plant.edition.text.toml.size() + 1000);
+  run(2s);
+  EXPECT_EQ(shown("mon0"), "live \"cam1\"");
+}
+
+TEST_F(LargePlant, ANoticeThatIsLostCostsOnlyTime) {
+  tap = [](ProcessId, ProcessId, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    return !message.parse(bytes) || !message->has_coming_edition();
+  };
+  EXPECT_EQ(apply({kMoreMonitors}), "\"accepted\"");
+  run(2s);
+  EXPECT_EQ(shown("mon0"), "live \"cam1\"");
+}
+
 // As format 2 stored it.
 TEST_F(Apply, AFileThatWasStoredByItsBytesIsNoChange) {
   PlantText text = plant.edition.text;
@@ -138,7 +174,8 @@ TEST_F(Apply, AFileThatWasStoredByItsBytesIsNoChange) {
   Plant running = parse_plant(text, 0);
   ASSERT_NE(std::exchange(running.edition.digests.back(), running.edition.verbatim_digest),
             running.edition.verbatim_digest);
-  EXPECT_EQ(editions::propose(running, {status(leader())}, text, false, {}).edition, 0);
+  const editions::Situation now{std::make_shared<StatusSnapshot>(running, status(leader())->contents())};
+  EXPECT_EQ(editions::propose(now, *next_edition(running, 1, text, {}), false, {}).edition, 0);
 }
 
 TEST_F(Apply, ForceRemovesADeadNodeButNotALockedDestination) {
@@ -157,6 +194,24 @@ TEST_F(Apply, ForceRemovesADeadNodeButNotALockedDestination) {
   EXPECT_EQ(get("/api/v1/destinations").as_array().size(), 4);
   EXPECT_EQ(get("/api/v1/nodes").as_array().size(), 6);
   EXPECT_EQ(get("/api/v1/salvos/lock").at("routes").at(0).at("destination"), "far2");
+}
+
+TEST_F(Apply, EachDirectionOfEachLinkIsListedWithWhatItMeasures) {
+  const Link& link = plant.links.front();
+  sim.inject({.kind = FaultKind::link_impair,
+              .start = sim.now(),
+              .targets = {link.a},
+              .peers = {link.b},
+              .one_way = true,
+              .impairment = {.jitter = 6ms, .loss = 0.1}});
+  run(8s);
+  const json::array rows = get("/api/v1/links").as_array();
+  EXPECT_EQ(rows.size(), 2 * plant.links.size());
+  for (const json::value& row : rows) {
+    const bool impaired = row.at("link") == 0 && row.at("to").as_string() == plant.processes[link.b].name;
+    EXPECT_EQ(row.at("loss").to_number<double>() > 0.03, impaired) << row;
+    EXPECT_EQ(row.at("jitter_ms").to_number<double>() > 2, impaired) << row;
+  }
 }
 
 TEST_F(Apply, ARemovalCancelsOnlyTheTakesThatCannotHaveCut) {

@@ -1,9 +1,11 @@
-// A destination with another link offset or format is removed and added. It is still the same output to its
+// A destination with other planes or formats is removed and added. It is still the same output to its
 // users.
 #include "tests/web/editions/apply.h"
 
 namespace fabric::test {
 namespace {
+
+constexpr std::pair<std::string_view, std::string_view> kOnOnePlane{"route =", "plane = 'red', route ="};
 
 class ReplacedDestination : public Apply {
  protected:
@@ -31,7 +33,7 @@ TEST_F(ReplacedDestination, OneThatWasTakenOffAirStaysOffAndKeepsItsRecord) {
   await(send(leader(), "POST", "/api/v1/salvos", json::object{{"id", "off"}, {"routes", json::array{off}}}));
   run(2s);
   const json::value before = get("/api/v1/as-run?destination=pgm");
-  ASSERT_EQ(apply({{"60ms", "130ms"}}), "\"accepted\"");
+  ASSERT_EQ(apply({kOnOnePlane}), "\"accepted\"");
   run(3s);
   EXPECT_EQ(shown("pgm"), "idle null");
   EXPECT_EQ(get("/api/v1/as-run?destination=pgm"), before);
@@ -40,7 +42,7 @@ TEST_F(ReplacedDestination, OneThatWasTakenOffAirStaysOffAndKeepsItsRecord) {
 TEST_F(ReplacedDestination, OneThatIsOnAirComesBackOnWhatItPlayed) {
   await(take(leader(), "pgm", "cam2"));
   run(1s);
-  ASSERT_EQ(apply({{"60ms", "130ms"}}, {{"force", true}}), "\"accepted\"");
+  ASSERT_EQ(apply({kOnOnePlane}, {{"force", true}}), "\"accepted\"");
   run(3s);
   EXPECT_EQ(shown("pgm"), "live \"cam2\"");
   EXPECT_THAT(logged(),
@@ -52,7 +54,7 @@ TEST_F(ReplacedDestination, AReplicaThatWasCutOffMeanwhileLogsTheSameRemoval) {
   tap = [away](ProcessId from, ProcessId to, std::string_view) { return from != away && to != away; };
   await(take(leader(), "pgm", "cam2"));
   run(1s);
-  ASSERT_EQ(verdict(await(order(leader(), {{"60ms", "130ms"}}, {{"force", true}}))), "\"accepted\"");
+  ASSERT_EQ(verdict(await(order(leader(), {kOnOnePlane}, {{"force", true}}))), "\"accepted\"");
   run(6s);
   tap = nullptr;
   run(15s);
@@ -68,7 +70,7 @@ TEST_F(ReplacedDestination, KeepsACueThatHasCutAndIsNotYetSettled) {
   run(800ms);
   tap = [node = process("out1")](ProcessId from, ProcessId, std::string_view) { return from != node; };
   sim.run_until(TrueTime{cue->time.time_since_epoch()} + 60ms);
-  ASSERT_EQ(apply({{"60ms", "130ms"}}, {{"force", true}}), "\"accepted\"");
+  ASSERT_EQ(apply({kOnOnePlane}, {{"force", true}}), "\"accepted\"");
   tap = nullptr;
   run(3s);
   EXPECT_EQ(shown("pgm"), "live \"cam2\"");
@@ -76,22 +78,21 @@ TEST_F(ReplacedDestination, KeepsACueThatHasCutAndIsNotYetSettled) {
 
 TEST_F(ReplacedDestination, WaitsForACueThatIsTooNearToCancel) {
   submit({.id = "cue", .frame = frame_in(500ms), .routes = {route("pgm", "cam2")}});
-  EXPECT_THAT(apply({{"60ms", "130ms"}}, {{"force", true}}), testing::HasSubstr("about to cut"));
+  EXPECT_THAT(apply({kOnOnePlane}, {{"force", true}}), testing::HasSubstr("about to cut"));
   run(600ms);
-  ASSERT_EQ(apply({{"60ms", "130ms"}}, {{"force", true}}), "\"accepted\"");
+  ASSERT_EQ(apply({kOnOnePlane}, {{"force", true}}), "\"accepted\"");
   run(3s);
   EXPECT_EQ(shown("pgm"), "live \"cam2\"");
 }
 
-constexpr std::pair<std::string_view, std::string_view> kSlowerMon1{
-    R"({ name = "mon{1..4}")",
-    R"({ name = "mon1", node = "out1", link_offset = "80ms" }, { name = "mon{2..4}")"};
+constexpr std::pair<std::string_view, std::string_view> kMon1OnOnePlane{
+    R"({ name = "mon{1..4}")", R"({ name = "mon1", node = "out1", plane = "red" }, { name = "mon{2..4}")"};
 
 TEST_F(Apply, AnUndoNamesADestinationThatHasBeenReplacedSince) {
   await(send(leader(), "POST", "/api/v1/salvos", json::parse(R"({"id": "both", "routes": [
     {"destination": "mon1", "source": "cam2"}, {"destination": "mon2", "source": "cam2"}]})")));
   run(1s);
-  ASSERT_EQ(apply({kSlowerMon1}, {{"force", true}}), "\"accepted\"");
+  ASSERT_EQ(apply({kMon1OnOnePlane}, {{"force", true}}), "\"accepted\"");
   run(2s);
   const auto undo = [&](const char* require) {
     return await(send(leader(), "POST", "/api/v1/undo", json::object{{"id", require}, {"require", require}}));
@@ -113,9 +114,10 @@ TEST_F(Apply, ForceSplitsNoAllOrNothingCue) {
   cue("loose", false, {route("mon1", "cam3"), route("mon2", "cam3")});
   cue("alone", true, {route("mon1", "cam4")});
   for (const bool dry_run : {true, false})
-    ASSERT_THAT(apply({kSlowerMon1}, {{"force", true}, {"dry_run", dry_run}}), testing::HasSubstr("whole"));
+    ASSERT_THAT(apply({kMon1OnOnePlane}, {{"force", true}, {"dry_run", dry_run}}),
+                testing::HasSubstr("whole"));
   cancel("whole");
-  EXPECT_EQ(apply({kSlowerMon1}, {{"force", true}}), "\"accepted\"");
+  EXPECT_EQ(apply({kMon1OnOnePlane}, {{"force", true}}), "\"accepted\"");
 }
 
 TEST_F(Apply, ForceSplitsNoAllOrNothingCueThatIsStillBeingStored) {
@@ -130,7 +132,8 @@ TEST_F(Apply, ForceSplitsNoAllOrNothingCueThatIsStillBeingStored) {
                          .routes = {route("mon1", "cam2"), route("mon2", "cam2")}};
   on(leader(), [this, cue](LocalTime now) { registry(leader()).submit(now, cue, [](const auto&) {}); });
   run(5ms);
-  EXPECT_THAT(verdict(await(order(leader(), {kSlowerMon1}, {{"force", true}}))), testing::HasSubstr("whole"));
+  EXPECT_THAT(verdict(await(order(leader(), {kMon1OnOnePlane}, {{"force", true}}))),
+              testing::HasSubstr("whole"));
 }
 
 // A replica holds a marked run for a while, in case it goes on, and its node repeats it for longer.

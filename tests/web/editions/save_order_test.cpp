@@ -4,6 +4,8 @@
 namespace fabric::test {
 namespace {
 
+using testing::HasSubstr;
+
 class SavedOrder : public Apply {
  protected:
   Reply save_mon1() {

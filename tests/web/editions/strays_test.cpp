@@ -39,7 +39,44 @@ TEST_F(StrayOutput, ItIsRemovedOnlyByForce) {
   EXPECT_EQ(apply(no_output, {{"force", true}}), "\"accepted\"");
 }
 
+TEST_F(StrayOutput, ItsWayIsNotMadeTooLong) {
+  EXPECT_THAT(apply({{"link = [", R"(link = [{ a = "out2", b = "out1", delay = "50ms" },)"}}),
+              HasSubstr("would lose its output"));
+}
+
 TEST_F(StrayOutput, ItsSourcesNodeIsNotDrained) {
+  EXPECT_THAT(serialize(get("/api/v1/nodes/out2/drain")), HasSubstr("would lose its output"));
+}
+
+// As above, but the take names one channel of the source's sound.
+class MappedStray : public Apply {
+ protected:
+  MappedStray()
+      : Apply(R"(
+          source = [{ name = "cam1" }, { name = "guest", node = "out2", video = false, audio = { channels = 2, encoding = "L16", packet_time = "1ms" } }]
+          destination = [{ name = "pgm", node = "out1", video = false }])") {}
+
+  void SetUp() override {
+    RouteRequest mapped = route("pgm", "guest");
+    mapped.flows[0] = with_channels(mapped.flows[0], ChannelRange{1, 1});
+    ASSERT_EQ(submit({.id = "cue", .frame = frame_in(3s), .routes = {mapped}})->outcome, Outcome::accepted);
+    run(200ms);
+    tap = [node = process("out1")](ProcessId from, ProcessId to, auto) { return from != node && to != node; };
+    ASSERT_EQ(cancel("cue")->routes.at(0).state, TakeState::withdrawn);
+    run(3s);
+    ASSERT_EQ(playing("pgm"), "guest");
+  }
+};
+
+TEST_F(MappedStray, ItsSourceIsNotRemovedUntilItIsPutBack) {
+  const Edits renamed{{R"("guest")", R"("other")"}};
+  EXPECT_THAT(apply(renamed), HasSubstr("may be playing"));
+  tap = nullptr;
+  run(2s);
+  EXPECT_EQ(apply(renamed), "\"accepted\"");
+}
+
+TEST_F(MappedStray, ItsSourcesNodeIsNotDrained) {
   EXPECT_THAT(serialize(get("/api/v1/nodes/out2/drain")), HasSubstr("would lose its output"));
 }
 

@@ -146,7 +146,7 @@ TEST(UpkeepOfRings, ANodeThatStartsWithoutItsOnlyDestinationTakesTheNameOutOfThe
   const ProcessId node = rig.process("out1");
   rig.sim.kill(node, false);
   PlantText text = rig.plant.edition.text;
-  text.toml.replace(text.toml.find("60ms"), 4, "80ms");
+  text.toml.replace(text.toml.find("link_offset"), 0, "plane = 'red', ");
   next = next_edition(rig.plant, 1, text, {});
   rig.other_files[node] = next.get();
   rig.sim.start(node);

@@ -322,6 +322,33 @@ TEST(Server, KeepsRoomForAChunkedBodyOnlyOnceItIsLarge) {
               StartsWith("HTTP/1.1 503"));
 }
 
+TEST(Server, TakesALargerBodyWhereItHoldsRoutes) {
+  const Served served(echo, {.body_bytes = 2, .routes_body_bytes = 4});
+  const auto post = [&](const std::string& target, const std::string& body) {
+    return RawClient(served, "POST " + target + " HTTP/1.0\r\nContent-Length: " +
+                                 std::to_string(body.size()) + "\r\n\r\n" + body)
+        .read_all();
+  };
+  EXPECT_THAT(post("/api/v1/locks", "1234"), StartsWith("HTTP/1.1 413"));
+  for (const char* target : {"/api/v1/salvos", "/api/v1/saved/all"}) {
+    EXPECT_THAT(post(target, "1234"), StartsWith("HTTP/1.1 200"));
+    EXPECT_THAT(post(target, "12345"), StartsWith("HTTP/1.1 413"));
+  }
+}
+
+TEST(Server, CountsABodyThatClientsShareOnce) {
+  std::string text;
+  while (text.size() < 16 << 20) text += std::to_string(text.size());
+  const auto shared = [body = std::make_shared<const std::string>(text)](const web::Request&,
+                                                                         const web::Reply& reply) {
+    reply(web::Ready{{.shared_body = body}});
+  };
+  const Served served(shared, {.bytes_in_transit = 100'000});
+  RawClient slow(served, "GET / HTTP/1.0\r\n\r\n");
+  EXPECT_THAT(slow.read_until("\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+  EXPECT_TRUE(RawClient(served, "GET / HTTP/1.0\r\n\r\n").read_all().ends_with("\r\n\r\n" + text));
+}
+
 TEST(Server, TakesNoHeaderFromATrailer) {
   const Served served([](const web::Request& request, const web::Reply& reply) {
     reply(web::Ready{{.body = request.headers.contains("from") ? "planted" : "clean"}});

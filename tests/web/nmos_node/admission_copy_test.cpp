@@ -25,7 +25,7 @@ class NodeRun final : public test::SilentIo {
   void connect(FlowId spare) {
     const std::string key = std::to_string(spare);
     edges_.inputs().recall(spare, copy_.of(key));
-    edges_.inputs().set_stream(spare, 100 + spare);
+    edges_.inputs().set_stream(spare, 100 + spare, false);
     edges_.inputs().name_sender(spare, "sender " + key, "");
     edges_.inputs().bind(spare, {{{"127.0.0.1", kPort}, 97}});
   }

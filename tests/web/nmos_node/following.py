@@ -7,7 +7,6 @@ from typing import Any
 from urllib.request import urlopen
 
 from keeping import Keeping
-from known_issue import known_issue
 from nmos_plant import Device, PlantTest, audio_sdp, free_port, packets, request, tone
 from running_plant import PATIENCE_S, wait_until
 
@@ -109,10 +108,15 @@ class NextDevice(WithBox):
 
 
 class Restoring(WithBox, Keeping):
+    def setUp(self) -> None:
+        super().setUp()
+        self.dropped_node = self.node
+        self.first_source_port = free_port()
+
     def call(self, method: str, path: str) -> None:
         """A restore has already dropped every registration."""
         status, reply = request(method, f"{self.plant.url}/x-nmos/registration/v1.3/{path}")
-        self.assertTrue(status < 300 or path.endswith(self.node), reply)
+        self.assertTrue(status < 300 or path.endswith(self.dropped_node), reply)
 
     def epoch_of_senders(self) -> int:
         with urlopen(f"{self.plant.url}/x-nmos/query/v1.3/senders", timeout=PATIENCE_S) as page:
@@ -123,11 +127,13 @@ class Restoring(WithBox, Keeping):
         self.restore(backup)
         self.assertGreater(self.epoch_of_senders(), before)
 
-    def restore_under_a_later_device(self) -> None:
+    def restore_under_a_later_device(self) -> Any:
+        """Returns the registration of the device that is restored."""
         leg = self.legs["/B"] = self.legs["/A"]
         first = self.add_sender(self.owner, self.box, "A", "First")
         self.wait_for("guest1", "A")
-        with tone(0x11, leg):
+        registration = request("GET", f"{self.plant.url}/x-nmos/query/v1.3/senders/{first}")[1]
+        with tone(0x11, leg, source_port=self.first_source_port):
             self.take("speaker", "guest1")
             backup = self.backup()
         self.take("speaker", "cam1")
@@ -140,25 +146,41 @@ class Restoring(WithBox, Keeping):
             self.bring_back(backup)
             heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
         self.assertNotIn({0x22}, map(set, heard))
+        return registration
 
 
 class RestoredDevice(Restoring):
     def test_a_source_does_not_play_its_later_device_on_the_port_of_the_one_that_is_restored(self) -> None:
+        registration = self.restore_under_a_later_device()
+        leg = self.legs["/A"]
+        with tone(0x22, leg):  # from a new port
+            heard = [each[12:] for each in itertools.islice(packets(self.outputs["audio"]), 4000)]
+        self.assertNotIn({0x22}, map(set, heard))
+        self.node, self.owner = self.add_device(self.box)
+        again = {"type": "sender", "data": registration | {"device_id": self.owner}}
+        status, _ = request("POST", f"{self.plant.url}/x-nmos/registration/v1.3/resource", again)
+        self.assertEqual(status, 201)
+        with tone(0x11, leg):
+            self.hear(0x11)
+
+
+class RestoredAndUnregistered(Restoring):
+    def test_the_restored_device_plays_before_it_has_registered_again(self) -> None:
+        """From a new source port it could be the later device, and waits for its registration."""
         self.restore_under_a_later_device()
-        with tone(0x11, self.legs["/A"]):
+        with tone(0x11, self.legs["/A"], source_port=self.first_source_port):
             self.hear(0x11)
 
 
 class RestoredAndMoved(Restoring):
-    @known_issue("the later device plays")
-    def test_known_issue_the_later_device_plays_from_another_source_port(self) -> None:
+    def test_the_later_device_does_not_play_from_another_source_port(self) -> None:
         self.restore_under_a_later_device()
         with tone(0x22, self.legs["/A"]):
             heard = itertools.islice(packets(self.outputs["audio"]), 20_000)
             self.assertFalse(any(set(each[12:]) == {0x22} for each in heard), "the later device plays")
 
 
-class RestoredAndRestarted(RestoredDevice):
+class Restarting(Restoring):
     """The node's new run has never had the later device."""
 
     def bring_back(self, backup: Any) -> None:
@@ -169,6 +191,20 @@ class RestoredAndRestarted(RestoredDevice):
         self.replace_node()
 
     def replace_node(self) -> None:
+        self.restart("out")
+
+
+class RestoredAndRestarted(Restarting, RestoredDevice):
+    pass
+
+
+class RestartedAndUnregistered(Restarting, RestoredAndUnregistered):
+    pass
+
+
+class RestoredAndForgotten(RestoredAndRestarted):
+    def replace_node(self) -> None:
+        (self.plant.dir / "senders/out").unlink()
         self.restart("out")
 
 

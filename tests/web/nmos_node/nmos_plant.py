@@ -97,14 +97,17 @@ def with_file(sdp: str, **more: Any) -> dict[str, Any]:
 
 @contextlib.contextmanager
 def sending(
-    rate: int, make: Callable[[int], list[tuple[bytes, tuple[str, int]]]], source: str = "127.0.0.1"
+    rate: int,
+    make: Callable[[int], list[tuple[bytes, tuple[str, int]]]],
+    source: str = "127.0.0.1",
+    source_port: int = 0,
 ) -> Iterator[None]:
     """Sends make(n) at the nth tick since the TAI epoch."""
     stop = threading.Event()
 
     def run() -> None:
         with socket.socket(type=socket.SOCK_DGRAM) as udp:
-            udp.bind((source, 0))
+            udp.bind((source, source_port))
             tick = int(true_time() * rate)
             while not stop.wait(max(0, tick / rate - true_time())):
                 for packet, address in make(tick):
@@ -121,10 +124,11 @@ def sending(
 
 
 def tone(
-    byte: int, *legs: tuple[str, int], source: str = "127.0.0.1"
+    byte: int, *legs: tuple[str, int], source: str = "127.0.0.1", source_port: int = 0
 ) -> "contextlib.AbstractContextManager[None]":
     """Audio made of one byte. Each packet takes only one of the legs, so all are needed."""
-    return sending(250, lambda n: [(rtp(101, n, 192 * n, bytes([byte]) * 1152), legs[n % len(legs)])], source)
+    payload = bytes([byte]) * 1152
+    return sending(250, lambda n: [(rtp(101, n, 192 * n, payload), legs[n % len(legs)])], source, source_port)
 
 
 class Device(ThreadingHTTPServer):

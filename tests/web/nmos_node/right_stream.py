@@ -479,7 +479,7 @@ class RenamedFromAnyHost(Receiving):
             self.assertIn(0x11, self.heard() | self.heard(), "it is silent")
 
 
-class EditedSalvo(Receiving):
+class EditingSalvos(Receiving):
     def fires_after_a_save(self, description: str = "", /, **sources: str) -> bool:
         def ask(method: str, path: str, **body: Any) -> Any:
             body["id"] = str(uuid.uuid4())
@@ -512,6 +512,8 @@ class EditedSalvo(Receiving):
         plant = plant.replace("spare = true, data", "spare = true, audio = false, data")
         return plant.replace("spare{1..2}", "spare1")
 
+
+class EditedSalvo(EditingSalvos):
     def test_a_spare_means_its_new_stream_only_if_it_is_chosen_afresh(self) -> None:
         self.join("speaker", ("127.0.0.1", free_port()))
         self.assertTrue(self.fires_after_a_save(single="spare1", far="cam1"))
@@ -526,6 +528,16 @@ class EditedSalvo(Receiving):
         self.renew_spare()
         self.assertFalse(self.fires_after_a_save("for extra time", speaker="spare1"))
         self.assertTrue(self.fires_after_a_save(speaker="spare1"), "a sheet of it has no description")
+
+
+class EditedMap(EditingSalvos):
+    def test_a_mapped_spare_means_its_new_stream_only_if_it_is_chosen_afresh(self) -> None:
+        self.join("speaker", ("127.0.0.1", free_port()))
+        self.assertTrue(self.fires_after_a_save(single="spare1@2-1", far="cam1"))
+        self.renew_spare()
+        self.assertFalse(self.fires_after_a_save(single="spare1@2-1", far="cam2"))
+        self.assertFalse(self.fires_after_a_save(single="spare1@1", far="cam2"), "only its channels change")
+        self.assertTrue(self.fires_after_a_save(speaker="spare1@1"))
 
 
 class IdleSpareInABulk(Receiving):

@@ -79,9 +79,13 @@ def sending_to(red: socket.socket, blue: socket.socket, activation: dict[str, st
     return {"master_enable": True, "transport_params": legs, "activation": activation}
 
 
+def tai(text: str) -> tuple[int, ...]:
+    return tuple(map(int, text.split(":")))
+
+
 def ticks_after(active: Any, packet: bytes, rate: int) -> int:
     """From a sender's activation to that packet's timestamp."""
-    seconds, nanos = map(int, active["activation"]["activation_time"].split(":"))
+    seconds, nanos = tai(active["activation"]["activation_time"])
     return (timestamp(packet) - (seconds * 10**9 + nanos) * rate // 10**9 + 2**31) % 2**32 - 2**31
 
 
@@ -269,6 +273,9 @@ class LateSender(PlantTest):
         tries = (self.start(sender) for _ in range(5))
         starts: list[Any] = list(itertools.islice(filter(None, tries), 4))  # so it cannot pass by luck
         self.assertEqual(len(starts), 4)
+        named = {tai(each["time"]) for each in self.plant.get("/api/v1/history") if each["time"]}
+        shown = {tai(each["activation"]["activation_time"]) for each in starts}
+        self.assertTrue(shown - named, "some began later than their salvos had named")
         active = starts[-1]
         self.plant.slow_down_disks(950, 200)
         self.patch(self.sender("cam2 audio"), {"master_enable": False})  # answered once the file is written

@@ -1,4 +1,4 @@
-cmake_language(DEFER CALL reserve_cpus_for_plants)
+cmake_language(DEFER CALL give_lanes)
 fabric_test(nmos_registry fabric_nmos_registry)
 
 set(suites Api Leases Failover Receivers Owners Waiting StaleRequests Rules Names Spares SlowDisks NewLeader Crowd)
@@ -16,3 +16,5 @@ set_property(TEST nmos_registry.EndToEnd.Api nmos_registry.EndToEnd.Receivers nm
              nmos_registry.EndToEnd.Rules nmos_registry.EndToEnd.Names nmos_registry.EndToEnd.Spares
              nmos_registry.EndToEnd.NewLeader nmos_registry.EndToEnd.StaleRequests
              APPEND PROPERTY ENVIRONMENT TMPDIR=/dev/shm)
+
+covers_glue(nmos_registry.EndToEnd.Api)

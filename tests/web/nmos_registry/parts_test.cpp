@@ -244,6 +244,31 @@ TEST(Subscriptions, PersistentOnesKeepToTheirSharesAndOutlastASnapshotAndACrowd)
   EXPECT_EQ(std::ranges::count(subscriptions.all(), true, &Subscriptions::Entry::kept), 3 * 256);
 }
 
+TEST(Subscriptions, OnlyAQuickClientGetsLargerGrainsAndNoneComesBeforeItsPeriod) {
+  Index index([](const ItemPtr&, const ItemPtr&) {});
+  for (Stamp stamp = 1; stamp <= 100; ++stamp) {
+    auto large =
+        std::make_shared<stored::Resource>(*record(Kind::receiver, std::to_string(stamp), "", stamp));
+    large->set_json(fmt::format(R"({{"label":"{}"}})", std::string(128 << 10, 'x')));
+    index.put(large);
+  }
+  const Terms terms = read_terms(
+      R"({"resource_path":"/receivers","params":{},"persist":false,"max_update_rate_ms":100})", 3, false);
+  Subscriptions subscriptions(1);
+  const auto stream = std::make_shared<StalledStream>();
+  Ticks::time_point now;
+  subscriptions.connect(subscriptions.add(terms, now).first->id, {stream, stream}, index);
+  subscriptions.flush(now, 0);
+  const auto take_mib = [&] { return std::exchange(stream->unread, {}).at(0)->size() >> 20U; };
+  EXPECT_EQ(take_mib(), 4);
+  subscriptions.flush(now += 99ms, 0);
+  EXPECT_TRUE(stream->unread.empty());
+  subscriptions.flush(now += 1ms, 0);
+  EXPECT_EQ(take_mib(), 8);
+  subscriptions.flush(now += 2s, 0);
+  EXPECT_EQ(take_mib(), 4);
+}
+
 TEST(Subscriptions, ASlowClientUnder6000ChangesASecondCostsOneEntryAResourceAndEndsUpRight) {
   constexpr int kReceivers = 500;
   Subscriptions subscriptions(1);

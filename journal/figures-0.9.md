@@ -1,0 +1,88 @@
+# The figures of release 0.9
+
+## The question
+
+0.9.0 is [the set-aside work](merging-the-set-aside-work.md), a124d363, with 0.8.0's fixes. It was to play `match-day` with no broken promise, on at most 1.1 times the cores of a124d363.
+
+**It does, but more of its takes missed their frame, and the cause was not found.** Its median was 9.12 cores against 9.10, and its mean 1.04 times as high. The three pairs gave 1.01, 1.13 and 1.00,
+and a124d363's own runs differ by 19%, so a cost of a tenth is not ruled out.
+
+| Three runs each | a124d363 | 0.9.0 |
+|---|---|---|
+| `match-day`: singles failed | 2 of 4,527 | 40 of 4,524 |
+| runs that the judge passed | 3 | 1 |
+| `leader-killed`: singles failed | 2 of 4,603 | 71 of 4,603 |
+| big salvos failed; salvos split | 0 of 18; 0 | 3 of 18; 2 |
+| `leader-frozen`: singles failed | 102 of 4,602 | 53 of 4,603 |
+| `squeezed`: singles failed | 49 of 1,199 | 61 of 1,199 |
+
+## Beside a124d363
+
+These are release builds of a124d363 and 29b4201c, in turn on one virtual machine with 32 AMD EPYC cores that ran nothing else. Each ran under its own judge. No run is left out.
+The command was `fabric-lab drill NAME --seed N --report FILE`, with seeds 907241 to 907243 in order. No frame was misaligned.
+
+Time withheld is the steal time of `/proc/stat`. Memory is summed peaks, then with shared pages counted once. Takes are failed/all, then the median, p99 and slowest of the rest, in ms.
+
+| Drill | Build | Withheld, s | Cores | MiB | Clean, % | Big salvos | Small salvos | Singles | Rescheduled | Split | The judge |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `match-day --seconds 30` | a124d363 | 0.8 | 9.46 | 4918 2116 | 99.99999 | 0/15 49.2 55.6 55.6 | 0/991 28.6 48.0 51.7 | 0/1511 21.3 39.8 47.8 | 0/0 | 0 | passed |
+| | a124d363 | 0.4 | 7.96 | 4678 1958 | 100 | 0/15 42.2 52.8 52.8 | 0/1004 27.7 47.7 51.2 | 0/1484 21.7 37.3 45.6 | 0/0 | 0 | passed |
+| | a124d363 | 19.2 | 9.10 | 4758 2029 | 99.99999 | 0/15 44.2 52.4 52.4 | 1/995 28.7 47.8 49.8 | 2/1532 21.8 36.2 45.0 | 0/3 93.6 98.1 98.1 | 0 | passed |
+| | 29b4201c | 0.9 | 9.56 | 5290 2145 | 99.99990 | 0/15 40.8 52.4 52.4 | 10/991 28.8 55.8 97.9 | 20/1511 21.8 41.8 48.7 | 0/30 83.6 166.8 166.8 | 0 | failed limit |
+| | 29b4201c | 0.6 | 9.00 | 4796 2036 | 100 | 0/15 48.1 59.7 59.7 | 0/1004 28.2 48.2 54.9 | 1/1483 21.7 37.2 45.7 | 0/1 50.6 50.6 50.6 | 0 | passed |
+| | 29b4201c | 0.5 | 9.12 | 4835 2071 | 100 | 0/15 43.9 50.5 50.5 | 10/995 28.7 46.4 59.1 | 19/1530 22.2 36.3 48.0 | 0/28 91.3 131.6 131.6 | 0 | failed limit |
+| `leader-killed` | a124d363 | 0.5 | 10.06 | 4712 1963 | 99.99999 | 0/6 88.7 104.8 104.8 | 0/1026 30.1 72.3 163.8 | 2/1529 23.4 67.7 187.8 | 0/2 120.1 132.7 132.7 | 0 | failed lost_frames |
+| | a124d363 | 0.3 | 8.43 | 4633 1899 | 100 | 0/6 79.9 90.3 90.3 | 0/1021 28.1 54.1 141.3 | 0/1558 22.4 46.4 148.8 | 0/0 | 0 | passed |
+| | a124d363 | 1.1 | 9.53 | 4759 1997 | 100 | 0/6 79.1 94.9 94.9 | 0/1024 29.1 64.3 110.8 | 0/1516 22.8 68.7 103.6 | 0/0 | 0 | passed |
+| | 29b4201c | 1.8 | 10.78 | 4746 1967 | 99.99996 | 1/6 99.5 124.5 124.5 | 23/1026 31.6 85.8 105.8 | 49/1529 25.3 69.4 112.6 | 0/72 114.4 160.2 160.2 | 0 | failed lost_frames |
+| | 29b4201c | 0.6 | 9.78 | 4873 2030 | 99.99999 | 1/6 83.9 126.7 126.7 | 12/1021 29.7 67.6 158.0 | 19/1558 24.0 79.5 161.3 | 0/32 101.3 162.1 162.1 | 1 | failed lost_frames |
+| | 29b4201c | 0.2 | 9.46 | 4739 1949 | 100 | 1/6 90.1 92.2 92.2 | 4/1024 30.4 75.3 103.9 | 3/1516 24.0 66.0 98.5 | 1/8 79.7 143.8 143.8 | 1 | passed |
+| `leader-frozen` | a124d363 | 0.5 | 10.24 | 4914 2112 | 100 | 0/6 175.3 245.1 245.1 | 4/1026 31.6 244.6 266.4 | 32/1528 23.7 242.1 267.1 | 0/36 185.0 313.4 313.4 | 0 | passed |
+| | a124d363 | 0.2 | 8.76 | 4745 2010 | 99.99981 | 0/6 135.2 253.2 253.2 | 1/1021 30.3 238.1 249.8 | 6/1558 22.7 231.4 246.1 | 0/7 88.5 288.9 288.9 | 0 | failed lost_frames |
+| | a124d363 | 2.2 | 9.66 | 4804 2057 | 99.99995 | 0/6 142.4 258.7 258.7 | 51/1024 31.3 246.3 269.9 | 64/1516 24.5 235.9 251.8 | 5/115 313.8 598.7 630.7 | 7 | failed lost_frames |
+| | 29b4201c | 0.8 | 10.16 | 4834 2062 | 100 | 0/6 141.8 261.9 261.9 | 2/1026 31.9 247.8 265.8 | 6/1530 25.1 239.4 248.7 | 0/8 81.5 86.4 86.4 | 0 | passed |
+| | 29b4201c | 0.6 | 9.26 | 4803 2043 | 99.99999 | 0/6 150.9 243.2 243.2 | 11/1021 29.9 236.0 265.2 | 37/1559 22.4 233.1 263.9 | 0/46 188.1 315.8 315.8 | 0 | failed lost_frames |
+| | 29b4201c | 0.2 | 9.23 | 4878 2084 | 100 | 0/6 140.2 256.1 256.1 | 5/1024 30.6 248.0 258.7 | 10/1514 23.2 236.3 249.1 | 0/15 168.8 212.0 212.0 | 0 | passed |
+| `squeezed --cpus 12 --seconds 8` | a124d363 | 0.0 | 8.20 | 5979 2694 | 98.51 | 1/4 107.5 273.3 273.3 | 4/270 52.2 132.9 221.8 | 1/397 31.9 62.6 132.8 | 0/2 71.7 115.1 115.1 | 0 | failed limit |
+| | a124d363 | 0.0 | 8.53 | 5754 2577 | 99.77 | 0/4 89.1 97.0 97.0 | 0/258 46.2 83.5 83.9 | 1/393 28.7 48.8 52.7 | 0/1 76.0 76.0 76.0 | 0 | failed limit |
+| | a124d363 | 0.2 | 8.31 | 5866 2610 | 92.21 | 2/4 155.9 164.2 164.2 | 46/264 45.6 614.2 651.4 | 47/409 32.1 538.9 693.3 | 2/5 419.8 482.4 482.4 | 3 | failed limit; not every destination went live |
+| | 29b4201c | 0.0 | 8.33 | 5933 2700 | 99.33 | 0/4 78.2 203.7 203.7 | 8/270 59.8 155.8 192.1 | 2/397 31.7 91.2 163.0 | 2/3 88.9 88.9 88.9 | 2 | failed limit |
+| | 29b4201c | 0.0 | 8.43 | 5899 2695 | 98.29 | 1/4 109.3 134.8 134.8 | 3/258 44.7 210.3 349.3 | 2/393 27.2 56.0 87.7 | 1/3 79.2 125.7 125.7 | 1 | failed limit |
+| | 29b4201c | 0.0 | 8.61 | 6070 2822 | 91.83 | 2/4 61.2 70.3 70.3 | 70/264 43.4 793.9 913.9 | 57/409 32.0 627.9 669.1 | 1/6 356.7 837.0 837.0 | 4 | failed limit |
+
+The limit that `match-day` missed is the p99 of singles, in which a failed take counts as infinitely slow. Each `lost_frames` is for 1 to 15 late frames.
+
+## Do the nodes' syncs delay takes?
+
+Since 0.8.0 a node [notes its aired takes](noting-aired-takes.md), and syncs that file up to five times a second. On one machine it shares a disk with the replicas, whose commits takes wait for.
+So 29b4201c ran on another such machine with a preloaded library that timed every sync, and in every other run skipped those of the nodes. The seeds were 907251 to 907255, in order.
+
+| Drill | Nodes' syncs | Withheld, s | Cores | Big salvos failed | Singles failed | Late frames | Split | The log's syncs: p99; slowest, ms | The judge |
+|---|---|---|---|---|---|---|---|---|---|
+| `match-day --seconds 30` | skipped | 172.9 | 20.22 | 6/15 | 550/1486 | 1,774,430 | 13 | 93.7; 883 | failed limit unfounded_refusal |
+| | skipped | 127.4 | 17.34 | 10/15 | 842/1476 | 979,802 | 0 | 25.5; 388 | failed limit unfounded_refusal |
+| | skipped | 24.6 | 10.74 | 0/15 | 11/1358 | 12,223 | 0 | 11.7; 68 | inconclusive |
+| | skipped | 0.3 | 7.72 | 0/15 | 0/1424 | 0 | 0 | 1.3; 12 | passed |
+| | skipped | 0.5 | 7.70 | 0/15 | 0/1504 | 0 | 0 | 1.3; 11 | passed |
+| | made | 143.3 | 19.42 | 6/15 | 350/1486 | 681,077 | 21 | 100.1; 764 | failed limit unfounded_refusal |
+| | made | 70.3 | 14.85 | 2/15 | 119/1476 | 29,479 | 9 | 41.4; 152 | failed limit |
+| | made | 91.9 | 17.85 | 1/15 | 212/1357 | 32,460 | 4 | 47.9; 265 | inconclusive |
+| | made | 0.8 | 8.08 | 0/15 | 0/1423 | 0 | 0 | 1.4; 10 | passed |
+| | made | about 230 | | | | | | | stopped after 70 s, with no report |
+| `leader-killed` | skipped | 46.0 | 12.33 | 0/6 | 258/1565 | 167,826 | 2 | 10.9; 512 | failed lost_frames unfounded_refusal |
+| | skipped | 23.2 | 12.77 | 0/6 | 87/1477 | 44,107 | 5 | 13.3; 421 | failed lost_frames unfounded_refusal |
+| | skipped | 35.0 | 12.49 | 0/6 | 221/1371 | 164,781 | 2 | 13.0; 528 | failed lost_frames unfounded_refusal |
+| | skipped | 0.4 | 8.52 | 0/6 | 0/1428 | 0 | 0 | 2.2; 33 | passed |
+| | skipped | 0.7 | 9.50 | 0/6 | 3/1540 | 0 | 0 | 3.2; 40 | passed |
+| | made | 18.3 | 11.56 | 0/6 | 227/1568 | 86,618 | 4 | 20.3; 441 | failed lost_frames |
+| | made | 23.7 | 12.46 | 0/6 | 376/1477 | 75,016 | 35 | 8.3; 428 | failed lost_frames unfounded_refusal |
+| | made | 0.2 | 7.98 | 0/6 | 0/1371 | 0 | 0 | 1.4; 40 | passed |
+| | made | 0.7 | 9.02 | 0/6 | 0/1426 | 0 | 0 | 2.1; 29 | passed |
+| | made | 1.9 | 10.04 | 0/6 | 7/1542 | 0 | 1 | 4.2; 12 | passed |
+
+**This neither shows the guess nor rules it out.** The host starved 12 of the 20 runs. In the other eight the disk was quick, and few takes failed either way.
+The nodes made about 4,300 syncs in the calm `match-day`, beside the log's 7,800, and left the log's times as they were. The first machine's disk was not timed.
+
+No frame was misaligned in the starved runs either, but one rescheduled take needed 18.5 s. The reasons behind `unfounded_refusal` were not read. [On 44 machines](where-the-time-goes.md#what-the-merge-cost) it came from the rule against floods.
+
+The next step is to run a124d363 and both of these variants in turn, with the syncs timed, on a machine that shows the misses.

@@ -1,0 +1,39 @@
+// The times by which a gateway works.
+#pragma once
+
+#include "base/time/rate.h"
+
+namespace fabric::gateway {
+
+// A picture is held this long through a gap. Then the source goes missing, so a freeze never passes for live.
+inline constexpr Nanos kLongestHold = 1s;
+
+// MPEG-TS may send one stream a second before another. A timestamp this far out is of another timeline.
+inline constexpr Nanos kFarJump = 3s;
+
+// Pictures that last this long are decoded one at a time. Held back for threads, they would be far behind
+// their sound.
+inline constexpr Nanos kSlowPicture = 100ms;
+
+// Less than one lost frame of AAC, and more than encoders' timestamps wobble.
+inline constexpr Nanos kSoundGap = 15ms;
+
+// The slowest arrival is taken over this long, which spans several groups of pictures.
+inline constexpr Nanos kArrivalWindow = 10s;
+
+// Drift is steered out over this long, so 100 ppm costs 6 ms of the buffer.
+inline constexpr Nanos kSteering = 60s;
+
+// Delay beyond this, as after a stall, would take many minutes to steer out, so it is skipped.
+inline constexpr Nanos kMostSurplus = 500ms;
+
+// A peer that sends nothing for this long is dropped, so that it cannot keep a listener from others.
+inline constexpr Nanos kIdlePeer = 10s;
+
+// Media that is lost for good is told of for this long, so that someone who saw it can still ask why.
+inline constexpr Nanos kLossIsTold = 10s;
+
+// Between attempts to connect.
+inline constexpr Nanos kRetry = 500ms;
+
+}  // namespace fabric::gateway

@@ -1,0 +1,1 @@
+fabric_library(routing fabric_registry)

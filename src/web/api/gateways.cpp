@@ -1,0 +1,31 @@
+#include "web/api/gateways.h"
+
+namespace fabric::api {
+
+StatusView gateways_view(const Call& /*call*/, const Names& /*names*/) {
+  return [](const StatusSnapshot& status) {
+    JsonText json;
+    json.open('[');
+    for (const GatewayPlace& gateway : status.plant().gateways) {
+      const pb::GatewayReport report = diagnosis::gateway_status(status, gateway);
+      json.open('{').key("name").text(gateway.name).key("node").text(gateway.node);
+      if (!gateway.source.empty()) json.key("source").text(gateway.source);
+      if (!gateway.destination.empty()) json.key("destination").text(gateway.destination);
+      json.key("status").plain(diagnosis::kGatewayWords[report.status()]);
+      if (!report.reason().empty()) json.key("reason").text(report.reason());
+      if (report.has_round_trip_us())
+        json.key("round_trip_ms")
+            .number((report.round_trip_us() + 500) / 1000)
+            .key("loss_ppm")
+            .number(report.loss_ppm());
+      if (report.status() != pb::GatewayReport::STALE) {
+        json.key("pid").number(report.pid());
+        for (const auto& [name, count] : kGatewayCounts) json.key(name).number((report.*count)());
+      }
+      json.close('}');
+    }
+    return finish(json.close(']'), status);
+  };
+}
+
+}  // namespace fabric::api
