@@ -30,6 +30,7 @@ stage() {
   flock "$logs" cat "$log"
   {
     echo "$outcome in $((SECONDS - began)) s, from second $began, with $(($(stolen) - steal)) s of steal and $(free_gb .) GB free: $*"
+    sed -n 's/^.* Test *#[0-9]*: \([^ ]*\) .*\*\*\*Skipped.*/  skipped: \1/p' "$log"
     sed -n '/^The following tests FAILED/,/^Errors/p' "$log" # again, since only the end may be kept
   } >>"$logs/summary"
 }

@@ -45,15 +45,16 @@ class Queueing {
   Nanos total_{0};
 };
 
-// Since the host started. `cpus` are in order.
+// Since the host started. `cpus` are in order. Work that is nicer than the plant's gives way to it, so counts
+// too.
 Nanos idle_time(const std::vector<int>& cpus) {
   Nanos idle{0};
   std::ifstream file("/proc/stat");
-  std::array<std::int64_t, 10> ticks{};  // the fourth and fifth are idle
+  std::array<std::int64_t, 10> ticks{};  // the second is nice, and the fourth and fifth are idle
   for (std::string name; file >> name && name.starts_with("cpu");) {
     for (std::int64_t& count : ticks) file >> count;
     if (name != "cpu" && std::ranges::binary_search(cpus, std::stoi(name.substr(3))))
-      idle += (ticks[3] + ticks[4]) * kTick;
+      idle += (ticks[1] + ticks[3] + ticks[4]) * kTick;
   }
   return idle;
 }
