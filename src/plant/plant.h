@@ -92,6 +92,11 @@ struct Link {
     bool operator==(const Injected&) const = default;
   } injected;
 
+  bool encrypted = false;  // it is between hosts, and the file does not call it private
+
+  // Where `a` reaches `b`, as "NAME:PORT", if `a` has no address that `b` could send to first.
+  std::string dial = {};
+
   bool operator==(const Link&) const = default;
 };
 
@@ -129,6 +134,7 @@ struct Process {
   Nanos slot_phase{0};           // when it sends, from the start of a slot: see timetable.h
   std::uint16_t first_port = 0;  // if the file states it: see runtime/layout.h
   std::uint8_t ring_layout = 1;  // of a node: see media/ring_layout.h
+  bool dials = false;            // its host reaches the rest of the plant only by links that it dials
 };
 
 // Its source is in Plant::flow_sources, so that the flows of many sources can share one row.
