@@ -36,15 +36,8 @@ class Channel {
 
   void take_edition(const Plant& plant);
 
-  void send(ProcessId to, pb::Control& message) {
-    message.set_protocol(wire::kProtocol);
-    message.set_plant(pedigree_.latest());
-    if (pedigree_.number() > 0) {
-      message.set_plant_before(pedigree_.of(pedigree_.number() - 1));
-      message.set_first_plant(pedigree_.of(0));
-    }
-    io_.send_control(to, message.SerializeAsString());
-  }
+  void send(ProcessId to, pb::Control& message) { io_.send_control(to, sign(message)); }
+  void send_urgent(ProcessId to, pb::Control& message) { io_.send_urgent(to, sign(message)); }  // see Io
 
   // Whether the sender speaks this protocol, and was started from the same file. Check it before all else. It
   // is enough for what holds no ids but processes'.
@@ -61,6 +54,16 @@ class Channel {
   }
 
  private:
+  std::string sign(pb::Control& message) const {
+    message.set_protocol(wire::kProtocol);
+    message.set_plant(pedigree_.latest());
+    if (pedigree_.number() > 0) {
+      message.set_plant_before(pedigree_.of(pedigree_.number() - 1));
+      message.set_first_plant(pedigree_.of(0));
+    }
+    return message.SerializeAsString();
+  }
+
   Io& io_;
   Pedigree pedigree_;
 };

@@ -15,6 +15,7 @@
 
 namespace fabric {
 
+class Detour;
 struct Plant;
 namespace wire {
 struct TableRow;
@@ -22,6 +23,9 @@ struct TableRow;
 
 // A trunk has two lanes. `urgent` wakes the receiver. `live` waits for its next wake-up, whatever the cause.
 enum class Lane : std::uint8_t { live, urgent };
+
+// Of a control message: sent again until it arrives, in order, or only once.
+enum class Delivery : std::uint8_t { reliable, urgent };
 
 // Datagrams laid end to end, as GSO and GRO have them: each `segment` bytes long, but for the last.
 struct Datagrams {
@@ -31,6 +35,9 @@ struct Datagrams {
 
 inline constexpr std::size_t kMaxBatchBytes = 65'000;
 inline constexpr std::size_t kMaxBatchDatagrams = 64;
+
+// With its headers, this fits one datagram on a tunnelled internet line.
+inline constexpr std::size_t kMaxUrgentBytes = 1200;
 
 // Received bytes stay valid while a copy of this is held.
 using BufferHold = std::shared_ptr<const void>;
@@ -119,6 +126,13 @@ class Io {
 
   // A message of any size between a replica and any other process.
   virtual void send_control(ProcessId to, std::string message) = 0;
+
+  // The same for one that may be repeated or overtaken. Within kMaxUrgentBytes, a copy also goes by each
+  // plane, where no resend of another message holds it up.
+  virtual void send_urgent(ProcessId to, std::string message) { send_control(to, std::move(message)); }
+
+  // What another process's runtime gave to its Detour. The message in it goes to Machine::on_control.
+  virtual void on_detoured(ProcessId /*from*/, Delivery /*delivery*/, std::string_view /*bytes*/) {}
 
   // Plain RTP and RTCP. Port 0 opens a socket that only sends, by the interface of each receiver's plane.
   // Throws if the port cannot be had.
@@ -224,6 +238,7 @@ class Machine {
   virtual void on_clock_sent(PortId port, std::uint32_t token, LocalTime left) = 0;
 
   virtual void on_control(LocalTime /*now*/, ProcessId /*from*/, std::string_view /*message*/) {}
+  virtual Detour* detour() { return nullptr; }  // see detour.h
 
   // Edge packets wait for the next wake-up too.
   virtual void on_edge(LocalTime /*arrived*/, EdgeSocket /*socket*/, Bytes /*packet*/, EdgePeer /*from*/) {}
