@@ -27,7 +27,10 @@ Take decode(const pb::Take& take) {
           .notice = static_cast<std::uint16_t>(take.notice()),
           .awaited = take.awaited() & kAllLevels,
           .route = take.route(),
-          .tags = fabric::decode(take.tags())};
+          .tags = fabric::decode(take.tags()),
+          .opens = decode_time(take.opens()),
+          .alone = take.alone(),
+          .early = take.early()};
 }
 
 using Numbers = google::protobuf::RepeatedField<std::uint32_t>;
@@ -290,6 +293,9 @@ void encode(const Take& take, pb::Take& out) {
   out.set_notice(take.notice);
   out.set_awaited(take.awaited);
   encode(take.tags, *out.mutable_tags());
+  out.set_opens(epoch_ns(take.opens));
+  out.set_alone(take.alone);
+  out.set_early(take.early);
 }
 
 void encode(const Withdrawal& withdrawal, pb::Withdrawal& out) {

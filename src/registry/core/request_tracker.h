@@ -4,6 +4,7 @@
 
 #include "registry/core/confirmed_reads.h"
 #include "registry/core/floods.h"
+#include "registry/core/open_answers.h"
 #include "registry/core/overload.h"
 #include "registry/core/stop_answers.h"
 
@@ -65,6 +66,7 @@ class RequestTracker {
   RequestForwarder forwarder_;
   ConfirmedReads reads_{context_, publisher_, quorum_, forwarder_};
   StopAnswers stops_{context_};
+  OpenAnswers open_{context_};
   Overload overload_;
   Floods floods_;
   SteadyTime last_away_;                 // when it last woke from a long stall, or lacked a quorum

@@ -50,6 +50,7 @@ void Lateness::hear(SteadyTime now, ProcessId from, const pb::Report& report, Na
   OfProcess& node = processes_[from];
   std::shift_right(node.delays.begin(), node.delays.end(), 1);
   node.delays.front() = std::max(believable(report.round_trip()) - round_trip - timing::kAnswering, 0ns);
+  node.trips.push_back(node.delays.front() - std::ranges::min(node.delays));
   // One that the next round trip no longer has. A delay that stays is allowed for by itself.
   if (const Nanos length = node.delays[1] - node.delays[0];
       length > timing::kShortestHoldUp && length < timing::kLongestHoldUp)
@@ -151,6 +152,13 @@ void Lateness::add_hold_ups(SteadyTime now, ProcessId node, std::vector<Nanos>& 
   for (const HoldUp& each : processes_[node].hold_ups) {
     if (now - each.heard < timing::kHoldUpLife) lengths.push_back(each.length);
   }
+}
+
+double Lateness::share_held_up(ProcessId node, Nanos least, Nanos most) const {
+  if (node >= processes_.size() || processes_[node].trips.empty()) return 0;
+  const auto& trips = processes_[node].trips;
+  const auto count = std::ranges::count_if(trips, [&](Nanos each) { return least < each && each <= most; });
+  return static_cast<double>(count) / static_cast<double>(trips.size());
 }
 
 Nanos Lateness::stalled(SteadyTime now, ProcessId node) const {

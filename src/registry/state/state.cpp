@@ -178,7 +178,9 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
               .yields = timeline.lock && !route.locked && record.result.verb == Verb::fire,
               .notice = notice_of(entry, route.destination, place),
               .awaited = awaited & kAllLevels,
-              .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
+              .route = static_cast<std::uint32_t>(&route - record.result.routes.data()),
+              .opens = decode_time(entry.opens()),
+              .alone = entry.alone()};
     flows = flows.subspan(levels);
     if (tagged != entry.tags().end() && tagged->route() == take.route) take.tags = decode(tagged++->tags());
     schedule_.edit(route.destination, [&](Timeline& added_to) {

@@ -1,0 +1,260 @@
+#include "registry/core/picker.h"
+
+#include <cstdlib>
+
+#include "control/digest.h"
+#include "registry/planning/trust.h"
+#include "registry/planning/warnings.h"
+
+namespace fabric::registry {
+namespace {
+
+double knob(const char* name, double usual) {
+  const char* set = std::getenv(name);
+  return set != nullptr ? std::atof(set) : usual;
+}
+
+// A pick is put off by a frame while that would spare this share of salvos a miss (journal/picking.md).
+const double kWorthAFrame = knob("WORTH", 0.01);
+const int kMostFramesPutOff = int(knob("MOST", 2));
+const Nanos kPickMargin = 1us * int(knob("FLOOR", 2500));
+const bool kByOffers = knob("OFFERS", 0) != 0;
+
+}  // namespace
+
+void pass_on_pick(Context& context, const pb::Pick& pick) {
+  pb::Control message;
+  *message.mutable_pick() = pick;
+  message.mutable_pick()->clear_nodes();
+  for (const ProcessId node : pick.nodes()) {
+    if (node < context.plant.processes.size() && context.plant.processes[node].role == Role::node)
+      context.channel.send_urgent(node, message);
+  }
+}
+
+Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone) {
+  forget(key);
+  Salvo& salvo = salvos_[key] = {.opens = opens, .bound = result.time, .alone = alone};
+  for (const RouteResult& route : result.routes) {
+    if (!is_pending(route.state) || route.destination == kNoDestination) continue;
+    salvo.parties[context_.plant.destinations[route.destination].node].destinations.push_back(
+        route.destination);
+    Open& open = open_[route.destination];
+    open = {open.salvos + 1, std::max(open.bound, result.time)};
+  }
+  Nanos way{0};
+  for (const auto& [node, party] : salvo.parties) way = std::max(way, way_to(node));
+  // By the steady clock, since the plant's time may go back.
+  salvo.last_call = context_.steady() + std::clamp<Nanos>(salvo.bound - context_.time() - way - timing::kLastCall,
+                                                          0ns, timing::kLongestOpen);
+  return salvo;
+}
+
+void Picker::begin(const Plan& plan, PlantTime forecast) {
+  Salvo& salvo = add(digest(plan.result.id), plan.result, plan.opens, plan.alone);
+  salvo.own = true;
+  salvo.forecast = forecast;
+  salvo.entry_at = decode_time(plan.forecast.entry_at());
+}
+
+// Those of earlier leaders. Their nodes are asked for a promise, and get the time to give it.
+void Picker::find_all() {
+  if (std::exchange(knows_all_, true)) return;
+  term_ = context_.log->status().term;
+  for (const DestinationId id : context_.state.busy().all()) {
+    for (const Take& take : context_.state.timeline(id).takes) {
+      const auto record =
+          take.is_open() && !salvos_.contains(take.key) ? context_.state.history().record(take.key) : nullptr;
+      if (!record) continue;
+      Salvo& salvo = add(take.key, record->result, take.opens, take.alone);
+      salvo.last_call = std::max(salvo.last_call, context_.steady() + 2 * timing::kLastCall +
+                                                      2 * context_.transit.to_farthest_node(context_.self));
+      tell(take.key, salvo);
+    }
+  }
+}
+
+void Picker::release(Salvo& salvo) {
+  if (std::exchange(salvo.closed, true)) return;
+  for (const auto& [node, party] : salvo.parties) {
+    for (const DestinationId id : party.destinations) {
+      if (--open_[id].salvos == 0) open_.erase(id);
+    }
+  }
+}
+
+void Picker::forget(SalvoKey key) {
+  if (auto found = salvos_.extract(key)) release(found.mapped());
+}
+
+void Picker::on_deposed() {
+  salvos_.clear();
+  open_.clear();
+  knows_all_ = false;
+}
+
+PlantTime Picker::last_bound(const SalvoRequest& request) {
+  find_all();
+  PlantTime last;
+  for (std::size_t i = 0; !open_.empty() && i < request.routes.size(); ++i) {
+    if (const auto open = open_.find(request.routes[i].destination); open != open_.end())
+      last = std::max(last, open->second.bound);
+  }
+  return last;
+}
+
+void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
+  find_all();
+  const auto found = salvos_.find(ready.key());
+  if (found == salvos_.end() || !found->second.parties.contains(node)) return;
+  auto& [key, salvo] = *found;
+  Party& party = salvo.parties[node];
+  if (salvo.picked) return;
+  const PlantTime held = decode_time(ready.picked());
+  const bool holds_pick = salvo.opens <= held && held <= salvo.bound;
+  if (!holds_pick && ready.term() != term_) return send(node, key, {});
+  if (!std::exchange(party.ready, true)) {
+    const PlantTime now = context_.time();
+    score_forecast(context_, salvo.forecast, node, ready);
+    salvo.written = std::max(salvo.written, decode_time(ready.written()));
+    if (kByOffers) salvo.forecast = PlantTime::max(), salvo.entry_at = decode_time(ready.sent());
+    // A stall may have held up the entry, or the answer. What both had is distance.
+    const Nanos back = now - decode_time(ready.sent()) - context_.transit.between(context_.self, node).value_or(0ns);
+    party.detour = std::min(decode_time(ready.asked()) - salvo.entry_at, back);
+  }
+  holds_pick ? name(key, salvo, held, !salvo.alone) : decide(key, salvo);
+}
+
+// Only the leader that proposed it knows that a silent node holds no pick.
+void Picker::decide(SalvoKey key, Salvo& salvo) {
+  const auto is_awaited = [&](const auto& each) {
+    return !each.second.ready && !(salvo.own && is_past_waiting_for(context_, each.first));
+  };
+  if (!salvo.alone && std::ranges::none_of(salvo.parties, is_awaited)) {
+    name(key, salvo, soonest(salvo), true);
+  } else if (context_.steady() >= salvo.last_call) {
+    name(key, salvo, salvo.bound, salvo.own);
+  }
+}
+
+// Through a follower, if that is all that is left when the leader fails between two nodes.
+Nanos Picker::way_to(ProcessId node) const {
+  const Nanos direct = context_.transit.between(context_.self, node).value_or(0ns) + kPickMargin;
+  std::optional<Nanos> relayed;
+  for (const ProcessId follower : context_.plant.replicas) {
+    const auto there = context_.transit.between(context_.self, follower);
+    const auto onward = context_.transit.between(follower, node);
+    if (follower != context_.self && there && onward && context_.log->hears(follower))
+      relayed = std::min(relayed.value_or(Nanos::max()), *there + *onward + 2 * timing::kWakeUp);
+  }
+  return std::max(direct, relayed.value_or(0ns));
+}
+
+// The pick is all that is still to come, so the margin is for that alone, and for these nodes alone.
+PlantTime Picker::soonest(const Salvo& salvo) const {
+  const Plant& plant = context_.plant;
+  const Nanos period = frame_period(plant.house_rate);
+  PlantTime now = context_.time_after_work();
+  if (kByOffers) now = std::min(now, salvo.entry_at + 5ms);
+  PlantTime time = std::max(salvo.opens, salvo.written + 1ns);
+  std::vector<std::pair<ProcessId, PlantTime>> reached;
+  for (const auto& [node, party] : salvo.parties) {
+    if (!party.ready) continue;
+    const Nanos delay = std::max(context_.lateness.of_node(context_.steady(), node).delay, party.detour);
+    reached.emplace_back(node, now + way_to(node) + delay);
+    for (const DestinationId id : party.destinations)
+      time = std::max(time, instant_for(plant.destinations[id], reached.back().second));
+  }
+  FrameNumber frame = frame_from(std::max(time, now), plant.house_rate);
+  for (int put_off = 0; put_off < kMostFramesPutOff; ++put_off, ++frame) {
+    // The nodes of one host are held up together, and only half of a round trip is on the way to them.
+    std::map<std::pair<std::string_view, std::string_view>, std::pair<double, int>> hosts;
+    for (const auto& [node, at] : reached) {
+      const Destination& one = plant.destinations[salvo.parties.at(node).destinations.front()];
+      const Nanos in_hand = due_at(one, first_due(one, frame_start(frame, plant.house_rate))) - at;
+      auto& [shares, nodes] = hosts[{plant.processes[node].site, plant.processes[node].host}];
+      shares += context_.lateness.share_held_up(node, in_hand, in_hand + period) / 2;
+      ++nodes;
+    }
+    double spared = 0;
+    for (const auto& [name, host] : hosts) spared += host.first / host.second;
+    if (spared < kWorthAFrame) break;
+  }
+  return std::min(frame_start(frame, plant.house_rate), salvo.bound);
+}
+
+// A leader that leads again has applied all that it proposed, so it cannot pick twice.
+void Picker::name(SalvoKey key, Salvo& salvo, PlantTime time, bool tells_nodes) {
+  pb::Entry entry;
+  entry.mutable_amend()->set_key(key);
+  pb::AmendEntry::Picked& picked = *entry.mutable_amend()->mutable_picked();
+  picked.set_frame(frame_from(time, context_.plant.house_rate).value);
+  picked.set_time(epoch_ns(time));
+  const bool has_waited = !salvo.called_off && (salvo.own || time == salvo.bound);
+  for (const auto& [node, party] : salvo.parties) {
+    for (std::size_t i = 0; has_waited && !party.ready && i < party.destinations.size(); ++i) {
+      pb::Note& warning = *picked.add_warnings();
+      warning.set_route(party.destinations[i]);
+      warning.set_reason(describe_unready(context_.plant, node) + ", so it may cut later than the rest");
+    }
+  }
+  const auto close = [this, key] {
+    if (const auto found = salvos_.find(key); found != salvos_.end()) release(found->second);
+    on_closed_();
+  };
+  if (!proposals_.propose(entry, close)) return;
+  salvo.picked = time;
+  if (tells_nodes) tell(key, salvo);
+  for (const auto& [node, party] : salvo.parties) {
+    if (!salvo.called_off) frames_.note_picked(party.destinations, time);
+  }
+}
+
+// The followers first, so that all the nodes hear of it if any does.
+void Picker::tell(SalvoKey key, const Salvo& salvo) {
+  std::vector<ProcessId> nodes;
+  for (const auto& [node, party] : salvo.parties) nodes.push_back(node);
+  const PlantTime time = salvo.picked.value_or(PlantTime{});
+  for (const ProcessId follower : context_.plant.replicas) {
+    if (follower != context_.self) send(follower, key, time, nodes);
+  }
+  for (const ProcessId node : nodes) send(node, key, time);
+}
+
+void Picker::send(ProcessId to, SalvoKey key, PlantTime time, std::span<const ProcessId> nodes) {
+  pb::Control message;
+  pb::Pick& pick = *message.mutable_pick();
+  pick.set_key(key);
+  pick.set_term(term_);
+  pick.set_time(epoch_ns(time));
+  pick.mutable_nodes()->Add(nodes.begin(), nodes.end());
+  context_.channel.send_urgent(to, message);
+}
+
+bool Picker::call_off(SalvoKey key) {
+  find_all();
+  const auto found = salvos_.find(key);
+  if (found == salvos_.end()) return true;
+  Salvo& salvo = found->second;
+  if (salvo.own && !salvo.alone && !salvo.picked) {
+    salvo.called_off = true;
+    name(key, salvo, salvo.bound, false);
+  }
+  return salvo.called_off;
+}
+
+SteadyTime Picker::poll() {
+  find_all();
+  std::erase_if(salvos_, [&](const auto& each) {
+    const Salvo& salvo = each.second;
+    return salvo.closed && (context_.time() > salvo.picked || context_.steady() > salvo.last_call);
+  });
+  SteadyTime next = SteadyTime::max();
+  for (auto& [key, salvo] : salvos_) {
+    if (!salvo.picked) decide(key, salvo);
+    if (!salvo.picked) next = std::min(next, std::max(salvo.last_call, context_.steady() + 1ms));
+  }
+  return next;
+}
+
+}  // namespace fabric::registry
