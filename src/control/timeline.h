@@ -58,6 +58,7 @@ struct Take {
   // An open take's entry only bounds its frame, by this instant and `frame`. It cuts on the one that is
   // picked, and is open until the log holds that (docs/salvo-protocol.md).
   PlantTime opens;
+  PlantTime instant;   // of a cue that an open take may pass; at a node, also that of a pick
   bool alone = false;  // its salvo has one node, which picks for itself
   bool early = false;  // a pick has given it `frame`, and its own salvo's record may have another
 
@@ -147,22 +148,28 @@ inline void fold(Timeline& timeline, const Take& take, PlantTime due) {
   timeline.cut = cut_after(timeline.cut, due);
 }
 
-// Gives a take the frame that was picked, unless it has an earlier one. Takes that were asked for at once
-// keep their order, so any before it come along, and it takes their levels over. Whichever order picks come
-// in, a node and the log end with the same timeline. `moved` is called for each of those others.
+// Gives a take the instant that was picked, and its frame for that, unless it has an earlier one. Takes that
+// were asked for at once keep their order, so any before it come along, and it takes their levels over. They
+// pass the cues for later instants. So whichever order picks come in, a node and the log end with the same
+// timeline. `moved` is called for each of those others.
 template <class Moved>
-void bring_forward(Timeline& timeline, Revision entry, FrameNumber frame, Moved moved) {
+void bring_forward(Timeline& timeline, Revision entry, PlantTime time, FrameNumber frame, Moved moved) {
   const auto own = std::ranges::find(timeline.takes, entry, &Take::entry);
-  if (own == timeline.takes.end() || own->place <= frame) return;
+  if (own == timeline.takes.end() || own->place < frame) return;
+  const auto is_later_cue = [&](const Take& take) {
+    return !take.immediate && (take.place > frame || (take.place == frame && take.instant > time));
+  };
   for (auto take = timeline.takes.begin(); take <= own; ++take) {
-    if (!take->immediate || take->place <= frame) continue;
-    take->place = take->frame = frame;
-    if (take == own) continue;
-    take->early = true;
-    moved(*take);
+    if (!take->immediate || (take != own && take->place <= frame)) continue;
+    if (take->place > frame) take->place = take->frame = frame;
+    if (take != own) {
+      take->early = true;
+      moved(*take);
+    }
+    auto to = take;
+    while (to != timeline.takes.begin() && is_later_cue(to[-1])) --to;
+    std::rotate(to, take, take + 1);
   }
-  std::stable_sort(timeline.takes.begin(), own + 1,
-                   [](const Take& a, const Take& b) { return a.place < b.place; });
 }
 
 // Leaves in `changes` only the levels that `later` does not set.

@@ -18,12 +18,14 @@ Levels levels_of(const Take& take) {
   return levels;
 }
 
-void hold_pick(Timeline& timeline, SalvoKey key, FrameNumber frame) {
+// An open take keeps the instant that was picked, to hold it again in the next timeline.
+void hold_pick(Timeline& timeline, SalvoKey key, PlantTime time, FrameNumber frame) {
   const auto take = std::ranges::find(timeline.takes, key, &Take::key);
   if (take == timeline.takes.end() || !take->is_open()) return;
   take->early = true;
   take->late = false;
-  bring_forward(timeline, take->entry, frame, [](Take&) {});
+  if (frame <= take->place) take->instant = time;
+  bring_forward(timeline, take->entry, time, frame, [&](Take& earlier) { earlier.instant = time; });
 }
 
 }  // namespace
@@ -38,14 +40,14 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
 void Crosspoint::update(Timeline timeline, PlantTime now) {
   if (timeline.revision <= timeline_.revision) return;
   for (const Take& held : std::span(timeline_.takes.data(), runs_.size())) {
-    if (held.is_open() && held.early) hold_pick(timeline, held.key, held.place);
+    if (held.is_open() && held.instant != PlantTime{}) hold_pick(timeline, held.key, held.instant, held.place);
   }
   replace_timeline(std::move(timeline), now);
 }
 
 void Crosspoint::pick(SalvoKey key, PlantTime time, PlantTime now) {
   Timeline timeline = timeline_;
-  hold_pick(timeline, key, first_due(spec_, time));
+  hold_pick(timeline, key, time, first_due(spec_, time));
   replace_timeline(std::move(timeline), now);
 }
 

@@ -31,7 +31,8 @@ void Crosspoint::report(pb::Report& report) const {
                        (!take.early || take.is_open()) &&
                        take.frame < media_.next_frame(id_) && as_foretold(take, before, run.from, run.to);
     // The log folds a take that yields only if it changes nothing, whatever it did here.
-    const bool foretells = has_aired(run.state) && !take.yields;
+    // Nor does it know yet where an open one belongs.
+    const bool foretells = has_aired(run.state) && !take.yields && !take.is_open();
     for (std::size_t level = 0; run.state != TakeState::skipped && level < before.size(); ++level) {
       // After a take that set a level without airing it, nothing is foretold there.
       if (take.flows[level] != kKeepFlow) before[level] = foretells ? run.to[level] : kKeepFlow;

@@ -18,6 +18,7 @@ double knob(const char* name, double usual) {
 const double kWorthAFrame = knob("WORTH", 0.01);
 const int kMostFramesPutOff = int(knob("MOST", 2));
 const Nanos kPickMargin = 1us * int(knob("FLOOR", 2500));
+thread_local std::map<SalvoKey, PlantTime> last_readies; // TEMP
 const bool kByOffers = knob("OFFERS", 0) != 0;
 
 }  // namespace
@@ -115,6 +116,7 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
   if (!holds_pick && ready.term() != term_) return send(node, key, {});
   if (!std::exchange(party.ready, true)) {
     const PlantTime now = context_.time();
+    last_readies[key] = std::max(last_readies[key], decode_time(ready.sent())); // TEMP
     score_forecast(context_, salvo.forecast, node, ready);
     salvo.written = std::max(salvo.written, decode_time(ready.written()));
     if (kByOffers) salvo.forecast = PlantTime::max(), salvo.entry_at = decode_time(ready.sent());
@@ -204,6 +206,7 @@ void Picker::name(SalvoKey key, Salvo& salvo, PlantTime time, bool tells_nodes) 
   };
   if (!proposals_.propose(entry, close)) return;
   salvo.picked = time;
+  if (std::getenv("TRACE") != nullptr) fprintf(stderr, "PICK %zu %.2f\n", salvo.parties.size(), (time - last_readies[key]).count() / 1e6); // TEMP
   if (tells_nodes) tell(key, salvo);
   for (const auto& [node, party] : salvo.parties) {
     if (!salvo.called_off) frames_.note_picked(party.destinations, time);

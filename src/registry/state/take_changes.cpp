@@ -119,7 +119,7 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
       take->alone = false;
       take->early = take->place < frame;
       take->named_by = revision_;
-      bring_forward(timeline, record.entry, frame, [&](Take& earlier) { earlier.named_by = revision_; });
+      bring_forward(timeline, record.entry, time, frame, [&](Take& earlier) { earlier.named_by = revision_; });
     });
     if (!route.rescheduled) route.frame = frame;
   }
@@ -248,7 +248,7 @@ void TakeChanges::abandon(DestinationId destination, const Take& take, PlantTime
                           std::string_view cause) {
   RouteResult* route = drafts_.take(take.key, destination);
   if (route == nullptr || !is_pending(route->state)) return;
-  const bool never = schedule_.due(destination, take.frame) > gone_by;
+  const bool never = (take.is_open() ? take.opens : schedule_.due(destination, take.frame)) > gone_by;
   advance(Holder::log, route->state, never ? TakeState::cancelled : TakeState::unknown);
   route->levels = foresee(schedule_[destination], take);
   route->reason = fmt::format("{} before its {}", cause, never ? "frame" : "cut was confirmed");

@@ -168,7 +168,7 @@ TEST_F(Arming, AForcedSalvoThatRequiresAllOutlastsTheLossOfItsSource) {
 TEST_F(Arming, ASourceThatIsDrainedMeanwhileIsRejected) {
   cast_doubt_on_out2();
   stall("out2", 150ms);
-  const auto take = post(leader(), {.id = "take", .routes = {route("far1", "east2")}});
+  const auto take = post(leader(), {.id = "take", .require_all = true, .routes = {route("far1", "east2")}});
   run(20ms);
   drain("east");
   ASSERT_FALSE(*take);

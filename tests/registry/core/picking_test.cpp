@@ -186,6 +186,16 @@ TEST_F(Picking, TheRecordLearnsThePickOfALoneNodeThatWasNotHeard) {
   EXPECT_EQ(counter(process("out2"), "takes_fired"), 1);
 }
 
+TEST(BringForward, OnOneFrameTheLaterInstantWins) {
+  for (const auto& [picked, last] : {std::pair(10ms, 1U), std::pair(20ms, 2U)}) {
+    Timeline timeline;
+    timeline.takes.push_back({.entry = 1, .place = {5}, .frame = {5}, .instant = PlantTime{20ms}});
+    timeline.takes.push_back({.entry = 2, .place = {9}, .frame = {9}, .immediate = true});
+    bring_forward(timeline, 2, PlantTime{picked}, {5}, [](Take&) {});
+    EXPECT_EQ(timeline.takes.back().entry, last);
+  }
+}
+
 TEST(BringForward, GivesOneTimelineInWhateverOrderThePicksCome) {
   for (unsigned seed = 0; seed < 500; ++seed) {
     std::mt19937 random(seed);
@@ -200,7 +210,7 @@ TEST(BringForward, GivesOneTimelineInWhateverOrderThePicksCome) {
     Timeline second = first;
     for (Timeline* timeline : {&first, &second}) {
       std::ranges::shuffle(picks, random);
-      for (const auto& [entry, frame] : picks) bring_forward(*timeline, entry, frame, [](Take&) {});
+      for (const auto& [entry, frame] : picks) bring_forward(*timeline, entry, {}, frame, [](Take&) {});
     }
     ASSERT_TRUE(std::ranges::is_sorted(first.takes, {}, &Take::place)) << seed;
     ASSERT_TRUE(std::ranges::equal(first.takes, second.takes, {}, &Take::entry, &Take::entry)) << seed;
