@@ -1,7 +1,5 @@
 #include "registry/core/picker.h"
 
-#include <cstdlib>
-
 #include "control/digest.h"
 #include "registry/planning/trust.h"
 #include "registry/planning/warnings.h"
@@ -9,17 +7,9 @@
 namespace fabric::registry {
 namespace {
 
-double knob(const char* name, double usual) {
-  const char* set = std::getenv(name);
-  return set != nullptr ? std::atof(set) : usual;
-}
-
 // A pick is put off by a frame while that would spare this share of salvos a miss (journal/picking.md).
-const double kWorthAFrame = knob("WORTH", 0.01);
-const int kMostFramesPutOff = int(knob("MOST", 2));
-const Nanos kPickMargin = 1us * int(knob("FLOOR", 2500));
-thread_local std::map<SalvoKey, PlantTime> last_readies; // TEMP
-const bool kByOffers = knob("OFFERS", 0) != 0;
+constexpr double kWorthAFrame = 0.03;
+constexpr int kMostFramesPutOff = 2;  // as for a slow node's forecast
 
 }  // namespace
 
@@ -116,10 +106,8 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
   if (!holds_pick && ready.term() != term_) return send(node, key, {});
   if (!std::exchange(party.ready, true)) {
     const PlantTime now = context_.time();
-    last_readies[key] = std::max(last_readies[key], decode_time(ready.sent())); // TEMP
     score_forecast(context_, salvo.forecast, node, ready);
     salvo.written = std::max(salvo.written, decode_time(ready.written()));
-    if (kByOffers) salvo.forecast = PlantTime::max(), salvo.entry_at = decode_time(ready.sent());
     // A stall may have held up the entry, or the answer. What both had is distance.
     const Nanos back = now - decode_time(ready.sent()) - context_.transit.between(context_.self, node).value_or(0ns);
     party.detour = std::min(decode_time(ready.asked()) - salvo.entry_at, back);
@@ -139,25 +127,27 @@ void Picker::decide(SalvoKey key, Salvo& salvo) {
   }
 }
 
-// Through a follower, if that is all that is left when the leader fails between two nodes.
+// As it is measured. The margin is at least enough for a follower's copy, in case the leader fails between two
+// nodes.
 Nanos Picker::way_to(ProcessId node) const {
-  const Nanos direct = context_.transit.between(context_.self, node).value_or(0ns) + kPickMargin;
-  std::optional<Nanos> relayed;
+  Transit& transit = context_.transit;
+  const Nanos least = transit.at_least(context_.self, node);
+  const Nanos direct =
+      std::max(transit.between(context_.self, node).value_or(0ns) - context_.lateness.in_hand(node) / 2, least);
+  std::optional<Nanos> longer;
   for (const ProcessId follower : context_.plant.replicas) {
-    const auto there = context_.transit.between(context_.self, follower);
-    const auto onward = context_.transit.between(follower, node);
-    if (follower != context_.self && there && onward && context_.log->hears(follower))
-      relayed = std::min(relayed.value_or(Nanos::max()), *there + *onward + 2 * timing::kWakeUp);
+    if (follower == context_.self || !context_.log->hears(follower) || !transit.between(follower, node)) continue;
+    const Nanos by = transit.at_least(context_.self, follower) + transit.at_least(follower, node) - least;
+    longer = std::min(longer.value_or(by), by);
   }
-  return std::max(direct, relayed.value_or(0ns));
+  return direct + std::max(timing::kNoise, longer.value_or(0ns) + 2 * timing::kWakeUp);
 }
 
 // The pick is all that is still to come, so the margin is for that alone, and for these nodes alone.
 PlantTime Picker::soonest(const Salvo& salvo) const {
   const Plant& plant = context_.plant;
   const Nanos period = frame_period(plant.house_rate);
-  PlantTime now = context_.time_after_work();
-  if (kByOffers) now = std::min(now, salvo.entry_at + 5ms);
+  const PlantTime now = context_.time_after_work();
   PlantTime time = std::max(salvo.opens, salvo.written + 1ns);
   std::vector<std::pair<ProcessId, PlantTime>> reached;
   for (const auto& [node, party] : salvo.parties) {
@@ -206,7 +196,6 @@ void Picker::name(SalvoKey key, Salvo& salvo, PlantTime time, bool tells_nodes) 
   };
   if (!proposals_.propose(entry, close)) return;
   salvo.picked = time;
-  if (std::getenv("TRACE") != nullptr) fprintf(stderr, "PICK %zu %.2f\n", salvo.parties.size(), (time - last_readies[key]).count() / 1e6); // TEMP
   if (tells_nodes) tell(key, salvo);
   for (const auto& [node, party] : salvo.parties) {
     if (!salvo.called_off) frames_.note_picked(party.destinations, time);
