@@ -109,6 +109,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Changing credentials on air](credentials.md)
 - [The console](console.md)
 - [The console airs only what was chosen](console-slips.md)
+- [What Enter means in a search](console-search.md)
 - [The text of sheets](sheet-text.md)
 - [The plant's time zone](time-zone.md)
 - [The NMOS registry](nmos-registry.md)

@@ -31,7 +31,7 @@ const NAMES = Object.keys(VIEWS) as (keyof typeof VIEWS)[];
 const KEYS = {
   "1 to 8": "Change the view",
   "D, S": "Search destinations, or sources",
-  Enter: "Pick the first match, and move on",
+  Enter: "Pick the one that is plainly meant, and move on",
   "Shift+Enter, Ctrl+A": "Select every destination found",
   "Arrows, Space": "Move in a list; add to the selection",
   "V, A, X": "Switch video, audio or data off and on, for a breakaway",
@@ -117,6 +117,7 @@ export function App(): React.JSX.Element {
             replicas.operator.typed = event.target.value;
             changed();
           }}
+          onKeyDown={(event) => event.key === "Enter" && event.currentTarget.blur()}
         />
         <button onClick={() => setHelping(true)}>
           Keys <kbd>?</kbd>

@@ -49,7 +49,10 @@ export class WallClock {
    * next twelve hours, which is more likely a slip than a plan for tomorrow.
    */
   when(text: string, now: number): When {
-    if (/^\+\d{1,4}(\.\d+)?$/.test(text)) return { frame: frameAt(now + Number(text) * 1e3, this.rate) };
+    if (/^\+\d+(\.\d+)?$/.test(text)) {
+      if (Number(text) > DAY_S / 2) throw new Error(`${text} is more than twelve hours ahead.`);
+      return { frame: frameAt(now + Number(text) * 1e3, this.rate) };
+    }
     const perSecond = Math.ceil(this.rate[0] / this.rate[1]);
     const fields = /^(\d\d?)[:.](\d\d)[:.](\d\d)(?:[:;.](\d{2,3}))?$/.exec(text);
     const [hours = NaN, minutes = 0, seconds = 0, frames = 0] =
@@ -61,7 +64,9 @@ export class WallClock {
     const timecode = joinDigits([hours, minutes, seconds, frames]);
     const present = this.timecode(now);
     if ((secondOfDay(timecode) - secondOfDay(present) + DAY_S) % DAY_S > DAY_S / 2)
-      throw new Error(`${text} has passed. The plant's time is ${present}.`);
+      throw new Error(
+        `${text} has passed, or is more than twelve hours ahead. The plant's time is ${present}.`,
+      );
     return { timecode };
   }
 }

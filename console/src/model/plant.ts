@@ -1,7 +1,7 @@
 // The plant as the catalog describes it. Everything is named by its place in these lists.
 // What has been removed from a running plant leaves a hole, which `map` keeps and `filter` and `forEach` skip.
+import { matcher, wordsOf } from "./search";
 import type { Rate } from "./time";
-import { matcher, wordsOf } from "./words";
 
 export interface Process {
   name: string;

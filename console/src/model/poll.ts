@@ -6,6 +6,7 @@ import { steady } from "./time";
 const LIFE_MS = 3000;
 
 export class Poll<Body> {
+  refusal?: string; // why the query itself is at fault
   private latest?: Body;
   private confirmed?: Body;
   private asked = -Infinity;
@@ -35,7 +36,10 @@ export class Poll<Body> {
   async refresh(): Promise<void> {
     const asked = steady();
     const answer = await this.replicas.ask<Body>(this.path);
-    if (answer?.status !== 200 || asked < this.asked) return;
+    if (!answer || asked < this.asked) return;
+    this.refusal = [400, 404].includes(answer.status) ? answer.body.error : undefined;
+    if (this.refusal) changed();
+    if (answer.status !== 200) return;
     this.latest = answer.body;
     if (!answer.unconfirmed) this.confirmed = answer.body;
     this.asked = asked;

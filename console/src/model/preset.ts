@@ -44,6 +44,7 @@ export class Preset {
   requireAll = true;
   private plant!: Plant; // a session gives it before anything is drawn
   private readonly drafts = new Map<string, Draft>();
+  private readonly saved = new Map<string, Route>(); // as the edit found them
   private picks = 0;
   private picksBeforeSelection = 0;
 
@@ -94,12 +95,14 @@ export class Preset {
 
   remove(destination: string): void {
     this.drafts.delete(destination);
+    this.saved.delete(destination);
     this.show();
-    if (this.routes.size === 0) this.clear();
+    if (this.routes.size === 0 && !this.editing) this.clear();
   }
 
   clear(): void {
     this.drafts.clear();
+    this.saved.clear();
     this.editing = undefined;
     this.requireAll = true;
     this.cue.revoke();
@@ -113,11 +116,23 @@ export class Preset {
     for (const whole of routes) {
       const levels = destinationNamed(this.plant, whole.destination)?.levels ?? [];
       this.drafts.set(whole.destination, { whole, levels, off: [], pick, earlier: {} });
+      this.saved.set(whole.destination, whole);
     }
     this.editing = saved;
     this.requireAll = saved.require === "all";
     if (at) this.cue.type(at);
     this.show();
+  }
+
+  /** A level that is off is left alone, so a save of an edit keeps what was saved for it. */
+  get toSave(): Route[] {
+    const routes = new Map([...(this.editing ? this.saved : []), ...this.routes]);
+    return [...routes].map(([name, route]) => {
+      const whole = this.editing && this.saved.get(name);
+      if (!whole || "source" in route) return route;
+      const levels = destinationNamed(this.plant, name)?.levels ?? [];
+      return { ...partOf(this.plant, { whole, levels }, (level) => !(level in route)), ...route };
+    });
   }
 
   /** For a take or a save of the routes as they are now. */

@@ -1,7 +1,7 @@
 import { lostProtection } from "../model/alarms";
 import { routeText, type Destination } from "../model/plant";
 import { describeRoute } from "../model/preset";
-import { useSession } from "./hooks";
+import { classes, useSession } from "./hooks";
 import { lockText, Padlock } from "./Locks";
 import { Shape } from "./Shape";
 
@@ -11,9 +11,10 @@ export function DestinationTile({ destination }: { destination: Destination }): 
   const lock = records.lock(destination.name);
   const next = preset.routes.get(destination.name);
   const route = row ? routeText(plant, destination, row.active) : "";
+  const isBreakaway = route.includes(" · ");
   return (
     <div
-      className="tile"
+      className={classes("tile", isBreakaway && "breakaway")}
       data-name={destination.name}
       title={[...new Set([destination.name, destination.label]), route, row?.reason, lock && lockText(lock)]
         .filter(Boolean)
@@ -23,9 +24,9 @@ export function DestinationTile({ destination }: { destination: Destination }): 
         <Shape status={row?.status ?? "stale"} />
         <b>{destination.name}</b>
       </div>
-      {!next && destination.label !== destination.name && <small>{destination.label}</small>}
+      {!next && !isBreakaway && destination.label !== destination.name && <small>{destination.label}</small>}
       <div>
-        <span>{route}</span>
+        <span className="route">{route}</span>
         {row && lostProtection(destination, row) && <em title="Protection lost">◖</em>}
         <Padlock lock={lock} />
       </div>

@@ -1,7 +1,8 @@
 // A search box and a filter by site, over sources or destinations.
 import { useMemo, useRef, useState, type KeyboardEvent, type RefObject } from "react";
 import { present, search, type Endpoint } from "../model/plant";
-import { searchable, wholeNumbers, wordsOf } from "../model/words";
+import { blockOf, plainlyMeant, wordsOf } from "../model/search";
+import { useSession } from "./hooks";
 
 export interface Finder<Item> {
   found: Item[];
@@ -13,52 +14,23 @@ export interface Finder<Item> {
   setQuery: (query: string) => void;
 }
 
-const numbersIn = (text: string): string[] => text.match(/\d+/g) ?? [];
-const lettersOf = (text: string): string => wholeNumbers(searchable(text)).replace(/[^\p{L}\p{N}\n]/gu, "");
-
-/** Each number, with the word before it, which says what it counts. */
-const countsIn = (text: string): { word: string; number: number }[] =>
-  [...searchable(text).matchAll(/(\p{L}*)[^\p{L}\d]*(\d+)/gu)].map(([, word = "", digits]) => ({
-    word,
-    number: Number(digits),
-  }));
-
-/** The closest of those found, and the first of equals. With nothing typed, none is anybody's choice. */
-export function bestMatch<Item extends { name: string; label?: string }>(
-  found: Item[],
-  query: string,
-): Item | undefined {
-  const typed = query.trim();
-  if (!typed) return undefined;
-  const likenesses = [
-    (text: string) => text.normalize() === typed.normalize(),
-    (text: string) => searchable(text) === searchable(typed),
-    (text: string) => lettersOf(text) === lettersOf(typed),
-    // Venue 2's camera 1 is not venue 1's camera 2.
-    (text: string) =>
-      countsIn(typed).every(({ word, number }) =>
-        countsIn(text).some((each) => each.number === number && each.word.includes(word)),
-      ),
-    // 1 is not the start of 12, as "cam" is of "camera".
-    (text: string) => numbersIn(typed).every((number) => numbersIn(text).some((each) => +each === +number)),
-  ];
-  for (const isLike of likenesses) {
-    const item = found.find(({ name }) => isLike(name)) ?? found.find(({ label }) => label && isLike(label));
-    if (item) return item;
-  }
-  return found[0];
-}
+/** For when Enter has picked nothing. */
+export const notPlain = (query: string, found: unknown[]): string =>
+  found.length === 0
+    ? `Nothing matches “${query.trim()}”.`
+    : `Nothing was picked: “${query.trim()}” does not plainly name one. Type more, or pick from the list.`;
 
 export const isEnter = (event: KeyboardEvent): boolean =>
   event.key === "Enter" && !event.ctrlKey && !event.metaKey;
 
-/** Enter in the box picks the best match, and Shift+Enter all that are found, where several can be picked. */
+/** Enter in the box picks the one that is plainly meant, and Shift+Enter or Ctrl+A a block, where several can be picked. */
 export function useFinder<Item extends Endpoint>(
   noun: string,
   all: Item[],
   pick?: (item: Item) => void,
-  pickAll?: (items: Item[]) => void,
+  pickAll?: (items: Item[], movesOn: boolean) => void,
 ): Finder<Item> {
+  const session = useSession();
   const [query, setQuery] = useState("");
   const [site, setSite] = useState("");
   const input = useRef<HTMLInputElement>(null);
@@ -69,10 +41,16 @@ export function useFinder<Item extends Endpoint>(
 
   function press(event: KeyboardEvent): void {
     if (isEnter(event)) {
-      const best = bestMatch(found, query);
-      if (event.shiftKey && pickAll && found.length > 0) pickAll(found);
+      const best = plainlyMeant(found, query);
+      if (event.shiftKey && pickAll && found.length > 0) pickAll(blockOf(found, query), true);
       else if (best) pick?.(best);
+      else if (query.trim()) {
+        pickAll?.([], false); // or the next source would go to the last selection
+        session.tell(notPlain(query, found));
+      }
     }
+    if ((event.ctrlKey || event.metaKey) && event.key.toLowerCase() === "a")
+      pickAll?.(blockOf(found, query), false);
     if (event.key !== "ArrowDown") return;
     event.preventDefault();
     input.current?.closest("section")?.querySelector<HTMLElement>(".grid")?.focus();

@@ -1,6 +1,18 @@
 // This page's last change, and every salvo that has yet to cut, the next first.
+import { destinationNamed } from "../model/plant";
+import { apiPath, describeLevels, type Recorded, type Summary } from "../model/salvos";
 import { CancelButton, Fates } from "./Fates";
-import { useSession } from "./hooks";
+import { usePoll, useSession } from "./hooks";
+
+const MOST_LOOKED_UP = 8; // a plant may have a thousand cues
+
+/** The list of salvos names no sources, and only this page's own titles do. */
+function Sources({ salvo }: { salvo: Summary }): React.JSX.Element {
+  const { plant } = useSession();
+  const route = usePoll<Recorded>(apiPath("salvos", salvo.id), 10_000).last?.routes[0];
+  const levels = destinationNamed(plant, salvo.destination ?? "")?.levels.length ?? 0;
+  return <> {describeLevels(route?.levels ?? [], levels)}</>;
+}
 
 export function Latest(): React.JSX.Element {
   const session = useSession();
@@ -11,7 +23,7 @@ export function Latest(): React.JSX.Element {
   );
   next.sort((a, b) => (a.frame ?? 0) - (b.frame ?? 0));
   const rows = (salvos: typeof next) =>
-    salvos.map((salvo) => (
+    salvos.map((salvo, place) => (
       <div key={salvo.id} className="latest-row">
         <a
           className="grow"
@@ -20,6 +32,9 @@ export function Latest(): React.JSX.Element {
           onClick={() => (records.shown = salvo.id)}
         >
           {records.title(salvo)}
+          {salvo.destination && !records.find(salvo.id) && place < MOST_LOOKED_UP && (
+            <Sources salvo={salvo} />
+          )}
         </a>
         <Fates salvo={salvo} />
         <CancelButton salvo={salvo} />

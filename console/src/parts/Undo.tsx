@@ -85,9 +85,16 @@ export function UndoButton(): React.JSX.Element {
             ))}
           </ul>
           {skipped.length > 0 && (
-            <p className="warn">
-              It skips {skipped.length}, such as {skipped[0]?.destination}: {skipped[0]?.reason}.
-            </p>
+            <>
+              <p className="warn">It skips {count(skipped.length, "destination")}:</p>
+              <ul className="undone skipped">
+                {skipped.map(({ destination, reason }) => (
+                  <li key={destination}>
+                    <b>{destination}</b> {reason}
+                  </li>
+                ))}
+              </ul>
+            </>
           )}
         </Dialog>
       )}

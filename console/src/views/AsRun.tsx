@@ -1,9 +1,10 @@
 // The as-run log: what each level of each destination went from and to, its outages, and the log's own gaps.
-import { useState } from "react";
-import type { Destination } from "../model/plant";
+import { useRef, useState } from "react";
+import { search } from "../model/plant";
 import { apiPath } from "../model/salvos";
+import { plainlyMeant } from "../model/search";
 import { plantTime } from "../model/time";
-import { useFinder } from "../parts/Finder";
+import { isEnter } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
 import { Headings } from "../parts/Headings";
 import { useKeys, usePoll, useSession } from "../parts/hooks";
@@ -25,6 +26,7 @@ interface Line {
 
 const HEADINGS = ["Output at", "Destination", "Level", "From", "To", "Frame", "Result", "Asked by"];
 const MOST_LINES = 1000;
+const EVER = "4000000000:0"; // only a question with an end is told where the limit cut its answer
 
 function LogLine({ line }: { line: Line }): React.JSX.Element {
   const cell = (text: string) => <span title={text}>{text}</span>;
@@ -62,11 +64,21 @@ function EventLine({ line }: { line: Line }): React.JSX.Element {
 
 export function AsRun(): React.JSX.Element {
   const { feed, plant, records } = useSession();
-  const [only, setOnly] = useState<Destination>();
-  const finder = useFinder("destinations", plant.destinations, setOnly);
-  useKeys({ d: () => finder.input.current?.focus(), Escape: () => setOnly(undefined) });
-  const filter = only ? `&destination=${encodeURIComponent(only.name)}` : "";
-  const log = usePoll<Line[]>(`${apiPath("as-run")}?all=true&limit=${MOST_LINES}${filter}`, 2000);
+  const [only, setOnly] = useState("");
+  const [until, setUntil] = useState(EVER);
+  const input = useRef<HTMLInputElement>(null);
+  function ask(typed: string): void {
+    // A name that the plant lacks may be a removed destination's, or a third party's.
+    setOnly(plainlyMeant(search(plant.destinations, typed), typed)?.name ?? typed.trim());
+    setUntil(EVER);
+  }
+  useKeys({ d: () => input.current?.focus(), Escape: () => ask("") });
+  const filter = only ? `&destination=${encodeURIComponent(only)}` : "";
+  const log = usePoll<Line[]>(
+    `${apiPath("as-run")}?all=true&limit=${MOST_LINES}&until=${until}${filter}`,
+    2000,
+  );
+  const more = log.last?.find(({ result }) => result === "more");
   // A take cancelled ahead of its time has not played and never will. Until that time, it would bury what has.
   const now = feed.reckonedTime ?? 0;
   const lines = log.last?.filter(({ result, time }) => result !== "cancelled" || plantTime(time) <= now);
@@ -81,19 +93,34 @@ export function AsRun(): React.JSX.Element {
         <header>
           <h2>As-run log</h2>
           <small className="grow">The latest first. Times are {plant.time_zone}.</small>
-          {only && (
-            <button className="primary only" onClick={() => setOnly(undefined)}>
-              × {only.name}
+          {until !== EVER && <button onClick={() => setUntil(EVER)}>Back to the latest</button>}
+          {more && (
+            <button className="warn more" onClick={() => setUntil(more.time)}>
+              Cut short: show before {more.local_time}
             </button>
           )}
-          {finder.controls}
+          {only && (
+            <button className="primary only" onClick={() => ask("")}>
+              × {only}
+            </button>
+          )}
+          <input
+            ref={input}
+            type="search"
+            aria-label="Search destinations"
+            placeholder="One destination, then Enter"
+            spellCheck={false}
+            onFocus={(event) => event.target.select()}
+            onKeyDown={(event) => isEnter(event) && ask(event.currentTarget.value)}
+          />
         </header>
         <Headings columns="log" names={HEADINGS} />
         <Grid
           label="As-run log"
           items={lines ?? []}
+          search={`${only} ${until}`}
           height={28}
-          empty={log.emptyText("Nothing is on record.")}
+          empty={log.refusal ?? log.emptyText("Nothing is on record.")}
           pick={show}
           draw={(line) => (line.salvo ? <LogLine line={line} /> : <EventLine line={line} />)}
         />

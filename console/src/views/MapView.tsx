@@ -115,6 +115,7 @@ export function MapView(): React.JSX.Element {
         <Grid
           label="Traced"
           items={finder.found}
+          search={finder.search}
           height={28}
           empty="No destination matches."
           selected={(each) => each === traced}

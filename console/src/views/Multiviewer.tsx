@@ -43,6 +43,7 @@ export function Multiviewer(): React.JSX.Element {
         <Grid
           label="Monitored"
           items={finder.found}
+          search={finder.search}
           height={64}
           width={finder.tileWidth}
           empty="No destination matches."

@@ -17,9 +17,9 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
   const session = useSession();
   const { plant, preset } = session;
   const anchor = useRef<Destination>();
-  const choose = (destinations: Destination[]) => {
+  const choose = (destinations: Destination[], movesOn = true) => {
     preset.select(destinations);
-    done();
+    if (movesOn) done();
   };
   const finder = useFinder("destinations", plant.destinations, (best) => choose([best]), choose);
   const watch = () =>

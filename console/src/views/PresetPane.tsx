@@ -49,7 +49,7 @@ export function PresetPane(): React.JSX.Element {
         <button disabled={routes.length === 0 || !mayTake} onClick={save}>
           Save
         </button>
-        <button disabled={routes.length === 0} onClick={() => preset.clear()}>
+        <button disabled={routes.length === 0 && !preset.editing} onClick={() => preset.clear()}>
           Clear
         </button>
         <UndoButton />
@@ -75,7 +75,7 @@ export function PresetPane(): React.JSX.Element {
       {saving && (
         <SaveDialog
           title="Save"
-          contents={body}
+          contents={{ ...body, routes: preset.toSave }}
           editing={preset.editing}
           close={() => setSaving(undefined)}
           saved={() => preset.release(saving)}

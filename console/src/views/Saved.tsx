@@ -2,11 +2,12 @@
 import { useEffect, useState } from "react";
 import type { Route } from "../model/preset";
 import { apiPath, type Named, type Verdict } from "../model/salvos";
+import { matcher, plainlyMeant, wordsOf } from "../model/search";
 import type { Picked } from "../model/shelf";
 import { Dialog } from "../parts/Dialog";
-import { bestMatch, isEnter } from "../parts/Finder";
+import { isEnter, notPlain } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
-import { count, matcher, wordsOf } from "../model/words";
+import { count } from "../model/words";
 import { usePoll, useSession } from "../parts/hooks";
 import { Latest } from "../parts/Latest";
 import { Routes } from "../parts/Routes";
@@ -92,7 +93,8 @@ function Details({ named, picked }: { named: Named; picked: Picked }): React.JSX
 }
 
 export function Saved(): React.JSX.Element {
-  const { preset, shelf, mayTake } = useSession();
+  const session = useSession();
+  const { preset, shelf, mayTake } = session;
   const list = usePoll<Named[]>(apiPath("saved"), 1000);
   const [query, setQuery] = useState("");
   const { picked } = shelf;
@@ -119,8 +121,10 @@ export function Saved(): React.JSX.Element {
               if (event.target.value) shelf.unpick(); // Escape empties the box, and that is no search
             }}
             onKeyDown={(event) => {
-              const best = isEnter(event) && bestMatch(found, query);
+              if (!isEnter(event) || !query.trim()) return;
+              const best = plainlyMeant(found, query);
               if (best) shelf.pick(best);
+              else session.tell(notPlain(query, found));
             }}
           />
         </header>

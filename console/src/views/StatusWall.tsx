@@ -55,8 +55,10 @@ function StatusRow({ destination, row }: { destination: Destination; row?: Row }
         <b>{destination.name}</b> <Padlock lock={records.lock(destination.name)} />{" "}
         {destination.label !== destination.name && <small>{destination.label}</small>}
       </span>
-      <span title={wanted}>{wanted}</span>
-      <span title={active} className={classes(active !== wanted && "warn")}>
+      <span title={wanted} className="route">
+        {wanted}
+      </span>
+      <span title={active} className={classes("route", active !== wanted && "warn")}>
         {active !== wanted && "≠ "}
         {active}
       </span>
@@ -152,7 +154,7 @@ export function StatusWall({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
           items={[...shown, ...others]}
           search={finder.search}
           height={28}
-          empty="No destination matches."
+          empty={troubleOnly && finder.found.length > 0 ? "None is in trouble." : "No destination matches."}
           selected={(each) => "id" in each && preset.selected.has(each)}
           pick={(each) => preset.select("id" in each ? [each] : [])}
           draw={(each) =>

@@ -20,3 +20,10 @@ console_suites(true_words.py Banners Accounts ChangedPlant AddedReplica)
 set_property(TEST console.HostClocks APPEND PROPERTY ENVIRONMENT "MOCK_KERNEL=$<TARGET_FILE:mock_kernel>")
 
 covers_glue(console.Demo)
+
+file(GLOB model_tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/console/tests/*.test.js)
+foreach(file ${model_tests})
+  cmake_path(GET file STEM name)
+  add_test(NAME console.model.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/model.sh ${file})
+  set_tests_properties(console.model.${name} PROPERTIES LABELS simulated)
+endforeach()

@@ -160,6 +160,15 @@ class Searching(WithConsole):
             self.preset("mon1", typed)
             self.page.see(f".sources [aria-selected=true] {named('.tile', meant)}")
 
+    def test_enter_picks_nothing_if_several_fit_and_leaves_no_selection(self) -> None:
+        self.open()
+        self.page.type("d", "mon1", Keys.ENTER, Keys.ESCAPE, "d", "mon", Keys.ENTER)
+        self.page.see(".notice", "does not plainly name one")
+        self.page.type(Keys.ESCAPE, "s", "cam2", Keys.ENTER)
+        self.assertEqual(self.rows(), [])
+        self.page.type("d", "mon", Keys.CONTROL + "a", Keys.ESCAPE, "s", "venue2 2", Keys.ENTER)
+        self.assertEqual(self.rows(), [f"mon{number} venue2-cam02" for number in (1, 2, 3)])
+
     def test_a_new_search_starts_at_its_first_tile(self) -> None:
         self.open()
         self.page.type("d", "mon1", Keys.ENTER, Keys.ARROW_DOWN, Keys.END)

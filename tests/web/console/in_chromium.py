@@ -183,7 +183,8 @@ class Operations(WithConsole):
         since = {"id": "since", "routes": [{"destination": "mon2", "source": "cam1"}]}
         self.plant.post(since, {"From": "bo"})
         self.page.type("1", "u")
-        self.page.see("dialog", "It skips 1, such as mon2")
+        self.page.see("dialog", "It skips 1 destination")
+        self.page.see("dialog .skipped", "mon2")
         self.page.click("dialog .primary")
         self.plant.wait_for("mon1", video="cam1")
         self.assertEqual(self.plant.wanted()["mon2"]["video"], "cam1")

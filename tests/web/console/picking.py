@@ -3,7 +3,7 @@ import unittest
 
 from only_what_was_chosen import WithSaved
 from selenium.webdriver.common.keys import Keys
-from with_console import WithConsole
+from with_console import WithConsole, named
 
 
 class Numbers(WithConsole):
@@ -50,6 +50,16 @@ class Breakaways(WithSaved):
         wanted = {"video": "cam1", "audio": "cam1", "audio2": "cam3", "data": "cam3"}
         self.assertEqual(self.plant.wanted()["dual"], wanted)
 
+    def test_both_sources_of_a_breakaway_can_be_read(self) -> None:
+        route = {"destination": "mon3", "source": "cam3", "video": "still", "audio": "<b>odd"}
+        self.change("POST", "salvos", routes=[route])
+        script = """const box = document.querySelector(arguments[0]);
+        return box.scrollWidth <= box.clientWidth && box.scrollHeight <= box.clientHeight + 3"""
+        for view, part in (("panel", ".tile"), ("status", ".states")):
+            self.page.driver.get(f"{self.plant.processes['reg1']['url']}/#{view}")
+            self.page.see(f"{named(part, 'mon3')} .route", "<b>odd")
+            self.assertTrue(self.page.run(script, f"{named(part, 'mon3')} .route"), view)
+
     def test_a_level_button_leaves_the_other_levels_of_a_route_alone(self) -> None:
         self.open()
         self.preset("mon1", "cam2")
@@ -87,6 +97,17 @@ class Breakaways(WithSaved):
             levels = {"video": "cam2", "audio": "cam3", "data": "cam2"}
             saved = self.plant.get(f"/api/v1/saved/{name}")["routes"]
             self.assertEqual(saved, [{"destination": each, **levels} for each in ("mon1", "mon2")])
+
+    def test_a_save_with_levels_off_keeps_them(self) -> None:
+        self.change("PUT", "saved/kept", routes=[{"destination": "mon1", "source": "cam2"}])
+        self.open()
+        self.edit("kept")
+        self.page.type("v", "x")
+        self.preset("mon1", "cam3")
+        self.page.type("n", Keys.ENTER)
+        self.page.see(".notice", "Saved kept")
+        route = {"destination": "mon1", "video": "cam2", "audio": "cam3", "data": "cam2"}
+        self.assertEqual(self.plant.get("/api/v1/saved/kept")["routes"], [route])
 
     def test_a_breakaway_stays_one_when_its_levels_are_switched_on_for_the_next_destination(self) -> None:
         self.open()

@@ -122,6 +122,24 @@ class Log(WithConsole):
         self.page.see(named(".routes", "mon3"), f"{due:%H:%M:%S}:07")
         self.page.see(named(".routes", "mon3"), "A cam3 → cam1")
 
+    def test_the_log_says_where_it_is_cut_short_and_what_it_cannot_find(self) -> None:
+        outputs = ("mon1", "mon2", "mon3", "<i>odd")
+        for turn in range(90):  # of twelve lines each
+            routes = [{"destination": each, "source": f"cam{turn % 2 + 1}"} for each in outputs]
+            self.change("POST", "salvos", routes=routes)
+        self.open("as-run")
+        self.page.click("button.more", "Cut short")
+        self.page.see("button", "Back to the latest")
+        self.page.see(".log, .log-event")
+        self.page.type("d", "nowhere", Keys.ENTER)
+        self.page.see(".empty", "nowhere")
+
+    def test_a_scheduled_take_names_its_source_on_a_page_that_did_not_send_it(self) -> None:
+        self.addCleanup(self.cancel_all)
+        self.schedule_as("bo", 600, "mon2", "cam3")
+        self.open()
+        self.page.see(".scheduled .latest-row", "→ cam3")
+
     def test_a_change_that_switches_nothing_is_not_listed_as_a_take(self) -> None:
         self.plant.call("PUT", "/api/v1/sources/cam3/audio-delay", {"delay": "0ms"})
         self.open()
