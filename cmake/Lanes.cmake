@@ -5,6 +5,9 @@
 set(unit_cpus 2)   # with one, the product starts no helping threads
 set(plant_cpus 3)  # a plant's processes stall each other if they have fewer between them
 set(wide_cpus 8)   # for a test that loses by any late packet, or keeps many processes busy. The most that scripts/run-tests lists.
+if(FABRIC_SANITIZE)
+  set(plant_cpus 6)  # which makes a plant cost about three times as much
+endif()
 
 # A test's command starts with one of these. Tests that open sockets need `own_network`, and `python` runs a script so.
 set(own_cpus ${PROJECT_SOURCE_DIR}/tests/own_cpus.sh)

@@ -58,8 +58,8 @@ function(fabric_library name)
 endfunction()
 
 # fabric_test(NAME DEPENDENCY...): the GoogleTest program NAME_test, from this folder's .cpp files.
-# One that links the simulator is labelled `simulated`: it never waits for real time, so a busy host is no matter.
-# Each test of any other gets a lane, which is `test_cpus` wide if the folder sets that.
+# One that links the simulator, or whose folder sets `in_virtual_time`, is labelled `simulated`: it never waits for
+# real time, so a busy host is no matter. Each test of any other gets a lane, which is `test_cpus` wide if the folder sets that.
 function(fabric_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
@@ -73,7 +73,7 @@ function(fabric_test name)
   else()
     target_compile_options(${name}_test PRIVATE -O1)
   endif()
-  if(fabric_sim IN_LIST ARGN)
+  if(fabric_sim IN_LIST ARGN OR in_virtual_time)
     set(properties LABELS unit-simulated)
   else()
     if(NOT DEFINED test_cpus)

@@ -21,6 +21,12 @@ trap 'rm -r "$logs"' EXIT
 # CPU seconds that the host has kept from this virtual machine. Tests in real time fail if that is much.
 stolen() { awk -v ticks="$(getconf CLK_TCK)" '$1 == "cpu" { print int($9 / ticks) }' /proc/stat; }
 
+# Waits out what a heavy stage leaves behind. A virtual machine gives the freed memory back to its host, and stalls meanwhile.
+settle() {
+  sync --file-system .
+  sleep 20
+}
+
 # A stage's output is held until it ends, so that stages which run side by side are not mixed.
 stage() {
   local began=$SECONDS outcome=passed log steal

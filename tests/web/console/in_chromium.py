@@ -269,6 +269,21 @@ class Failures(WithConsole):
 
 
 class Demo(WithConsole):
+    def kill_the_leader(self) -> str:
+        """Reads who leads in the same turn of the page as the click, since the lead can move at any time."""
+        script = """
+        const having = (selector, text) =>
+          [...document.querySelectorAll(selector)].find((each) => each.textContent.includes(text));
+        const leader = having(".registry > span", "leads");
+        const button = having(".banner button:enabled", "Kill the leader");
+        if (!leader || !button) return "";
+        button.click();
+        return leader.textContent.slice(0, 4);
+        """
+        killed = []
+        wait_until(lambda: killed.append(self.page.run(script)) or killed[-1], "a replica leads")
+        return killed[-1]
+
     def test_the_plant_is_whole_again_after_every_button(self) -> None:
         self.open("map")
         self.page.see(".banner", "Simulated clocks")
@@ -279,8 +294,7 @@ class Demo(WithConsole):
         self.page.type("4")
         self.page.see(".alarms", "Protection lost")
 
-        leader = self.leader()
-        self.page.click(".banner button", "Kill the leader")
+        leader = self.kill_the_leader()
         self.page.see(".alarms", f"Process not answering{leader}")
         self.page.click(".banner button", "Step a clock")
         self.page.see(".notice", "Stepped the clock of in")
