@@ -85,3 +85,23 @@ They do nothing for a cold run, but much for a second checkout.
 | warm, with seven short suites run alone: 1,014 s | 451 s in the release build's real time, and 82 s in ASan's | `nmos_node.Pairs`, by a 504 in its clean-up; `launch.two_hosts` under ASan, whose drill was inconclusive |
 
 The stalls are the likely cause of all three, but that is not proved. Whether full lanes make the host withhold more was not measured.
+
+## What stalls the machine
+
+Whole stages lost 150 to 500 s to the host while most CPUs were idle, and the stages that filled every CPU lost about 20 s. Two causes were measured.
+
+**A halted CPU is slow to wake.** During the release build's real-time tests, a loop of the lowest priority ran on every CPU in alternate spells of 5 s. A probe on each CPU woke every 5 ms.
+
+| Twelve or thirteen spells | Wake-ups late by over 1 ms; 5; 20; 50 | Time withheld |
+|---|---|---|
+| CPUs left to halt | 8,952; 3,473; 432; 33 | 51 s |
+| kept awake | 2,637; 826; 47; 2 | 19 s |
+
+Most of both came in the first four spells, so this is a small sample. A bare probe on a calm host showed no difference. `scripts/keep_awake.py` is that loop.
+Its time counts as idle for a drill, which would otherwise take it for another program's work and excuse more.
+
+**Freed memory goes back to the host.** Touching huge pages took 50 ms a gigabyte just after they were freed, and 2,400 ms fifteen seconds later, with single faults of up to 11 ms.
+Three of the failures came in the first seconds after a stage that had freed tens of gigabytes, or beside sanitized unit tests, which do so all the time. That the one causes the other is an inference.
+CI now pauses before the first real-time stage, and runs the sanitized plants apart from the sanitized unit tests, on six CPUs each.
+
+With the loops alone, a run lost 62 s in the release build's real time and passed it. It failed `console.Demo` under ASan, whose plant was swamped on three CPUs, so that the lead moved between the test's reading and its click.

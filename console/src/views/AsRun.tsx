@@ -26,7 +26,7 @@ interface Line {
 
 const HEADINGS = ["Output at", "Destination", "Level", "From", "To", "Frame", "Result", "Asked by"];
 const MOST_LINES = 1000;
-const EVER = "4000000000:0"; // only a question with an end is told where the limit cut its answer
+const EVER = "3999999999:0"; // only a question with an end is told where the limit cut its answer
 
 function LogLine({ line }: { line: Line }): React.JSX.Element {
   const cell = (text: string) => <span title={text}>{text}</span>;

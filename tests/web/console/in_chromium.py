@@ -280,8 +280,13 @@ class Demo(WithConsole):
         button.click();
         return leader.textContent.slice(0, 4);
         """
-        killed = []
-        wait_until(lambda: killed.append(self.page.run(script)) or killed[-1], "a replica leads")
+        killed: list[str] = []
+
+        def clicked() -> bool:
+            killed.append(self.page.run(script))
+            return bool(killed[-1])
+
+        wait_until(clicked, "a replica leads")
         return killed[-1]
 
     def test_the_plant_is_whole_again_after_every_button(self) -> None:

@@ -56,7 +56,7 @@ class Breakaways(WithSaved):
         script = """const box = document.querySelector(arguments[0]);
         return box.scrollWidth <= box.clientWidth && box.scrollHeight <= box.clientHeight + 3"""
         for view, part in (("panel", ".tile"), ("status", ".states")):
-            self.page.driver.get(f"{self.plant.processes['reg1']['url']}/#{view}")
+            self.open(view)
             self.page.see(f"{named(part, 'mon3')} .route", "<b>odd")
             self.assertTrue(self.page.run(script, f"{named(part, 'mon3')} .route"), view)
 
