@@ -128,6 +128,8 @@ void encode(const SalvoRequest& request, pb::Request& out) {
   for (const SettingChange& change : request.settings) encode(change, *out.add_settings());
   out.set_id(request.id);
   out.set_who(request.who);
+  if (!request.caller.token_hash.empty()) out.set_token_hash(request.caller.token_hash);
+  if (request.caller.panel) out.set_panel(*request.caller.panel);
   if (request.frame) out.set_frame(request.frame->value);
   out.set_require_all(request.require_all);
   out.set_force(request.force);
@@ -160,6 +162,8 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .override_locks = request.intent().override_locks(),
                    .fingerprint = request.intent().fingerprint(),
                    .former_fingerprint = request.intent().former_fingerprint()};
+  out.caller.token_hash = request.token_hash();
+  if (request.has_panel()) out.caller.panel = request.panel();
   out.forces_only_spares = request.forces_only_spares();
   out.not_before = decode_time(request.playable());
   if (request.has_edition()) out.edition = request.edition();

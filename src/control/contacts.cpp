@@ -68,6 +68,7 @@ void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   replica->heard = steady;
   replica->wants_cuts = grant.wants_cuts();
   if (grant.lease()) replica->lease_ends = *asked + (SABOTAGED("endless-lease") ? 1h : timing::kLease);
+  if (grant.lease()) users_->offer(grant.users());
   if (is_back) report_by(steady);
 }
 

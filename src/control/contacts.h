@@ -5,6 +5,7 @@
 #include "base/io/io.h"
 #include "base/time/stalls.h"
 #include "control/steady.h"
+#include "control/users.h"
 #include "control/version.h"
 #include "plant/plant.h"
 
@@ -65,6 +66,7 @@ class Contacts {
         *message.mutable_report()->mutable_echo() = replica.ticket;
         message.mutable_report()->set_edition(edition_);
         message.mutable_report()->set_version(program_version());
+        message.mutable_report()->set_users_version(users_->version());
         add_lateness(now, replica, *message.mutable_report());
         add_unanswering(*message.mutable_report());
         send(replica, message);
@@ -86,6 +88,8 @@ class Contacts {
 
   std::uint64_t held_by_most() const;  // the latest report that a majority of the replicas have taken in
 
+  const std::shared_ptr<KnownUsers>& users() const { return users_; }
+
   const SteadyClock& clock() const { return clock_; }
 
  private:
@@ -102,6 +106,7 @@ class Contacts {
   Nanos period_;
   std::uint32_t edition_ = 0;
   std::vector<Replica> replicas_;
+  std::shared_ptr<KnownUsers> users_ = std::make_shared<KnownUsers>();
 };
 
 // The other end of `set_life`. Nothing if the ticket is not this clock's.

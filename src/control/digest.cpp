@@ -10,13 +10,15 @@
 
 namespace fabric {
 
-std::uint64_t digest(std::string_view bytes) {
+std::array<unsigned char, kSha256Bytes> sha256(std::string_view bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> sum{};
   SHA256_CTX context;
   SHA256_Init(&context);
   SHA256_Update(&context, bytes.data(), bytes.size());
   SHA256_Final(sum.data(), &context);
-  return boost::endian::load_big_u64(sum.data());
+  return sum;
 }
+
+std::uint64_t digest(std::string_view bytes) { return boost::endian::load_big_u64(sha256(bytes).data()); }
 
 }  // namespace fabric

@@ -14,7 +14,9 @@ std::string_view subject_of(const Intent& intent) {
             [](const ask::Drain& drain) { return Text(drain.process); },
             [](const ask::Undrain& undrain) { return Text(undrain.process); },
             [](const ask::NewEdition& edition) { return Text(edition.summary); },
-            [](const ask::Acknowledge&) { return Text(); }},
+            [](const ask::Acknowledge&) { return Text(); },
+            [](const ask::Enrol& enrol) { return Text(enrol.name); },
+            [](const ask::Revoke& revoke) { return Text(revoke.name); }},
       intent);
 }
 
@@ -61,6 +63,7 @@ void encode(const Intent& intent, pb::Intent& out) {
                      out.set_routes(edition.catalog);
                      out.set_revision(edition.running);
                    },
+                   [&](const ask::Enrol& enrol) { out.set_routes(enrol.changes); },
                    [](const auto& /*has only a subject*/) {}},
              intent);
 }
@@ -97,6 +100,10 @@ Intent decode(const pb::Intent& intent) {
           subject, intent.routes(), intent.revision(), {intent.judged_at(), intent.note()}};
     case Verb::acknowledge:
       return ask::Acknowledge{};
+    case Verb::enrol:
+      return ask::Enrol{subject, intent.routes()};
+    case Verb::revoke:
+      return ask::Revoke{subject};
   }
   return ask::Take{};
 }

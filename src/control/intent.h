@@ -73,10 +73,21 @@ struct NewEdition {
 // An operator has seen that the last take failed, at each destination of the request's routes.
 struct Acknowledge {};
 
+// Adds a user, or changes one.
+struct Enrol {
+  std::string name;
+  std::string changes;  // a pb::User
+};
+
+struct Revoke {
+  std::string name;
+};
+
 }  // namespace ask
 
-using Intent = std::variant<ask::Take, ask::Fire, ask::Undo, ask::Lock, ask::Unlock, ask::Save, ask::Erase,
-                            ask::Drain, ask::Undrain, ask::NewEdition, ask::Acknowledge>;
+using Intent =
+    std::variant<ask::Take, ask::Fire, ask::Undo, ask::Lock, ask::Unlock, ask::Save, ask::Erase, ask::Drain,
+                 ask::Undrain, ask::NewEdition, ask::Acknowledge, ask::Enrol, ask::Revoke>;
 
 // An intent's kind, in the same order. These numbers are stored.
 enum class Verb : std::uint8_t {
@@ -90,9 +101,11 @@ enum class Verb : std::uint8_t {
   drain,
   undrain,
   new_edition,
-  acknowledge
+  acknowledge,
+  enrol,
+  revoke
 };
-inline constexpr Verb kLastVerb = Verb::acknowledge;
+inline constexpr Verb kLastVerb = Verb::revoke;
 static_assert(std::variant_size_v<Intent> == static_cast<std::size_t>(kLastVerb) + 1);
 
 constexpr Verb verb_of(const Intent& intent) { return static_cast<Verb>(intent.index()); }
@@ -100,7 +113,11 @@ constexpr Verb verb_of(const Intent& intent) { return static_cast<Verb>(intent.i
 // These name no frame, and their verdict is reached when the entry is applied.
 constexpr bool is_edit(Verb verb) { return verb >= Verb::lock; }
 
-// What the record says that it concerned: a saved salvo, a process, the salvo undone, or a change's summary.
+// A new verb starts closed.
+constexpr bool is_for_admins(Verb verb) { return verb > Verb::erase && verb != Verb::acknowledge; }
+
+// What the record says that it concerned: a saved salvo, a process, a user, the salvo undone, or a change's
+// summary.
 std::string_view subject_of(const Intent& intent);
 
 // Null unless it is a drain or a change to the plant.

@@ -64,6 +64,14 @@ struct Patience {
   }
 };
 
+// By which the registry finds the user whose limits apply. See users.h.
+struct Caller {
+  std::string token_hash;              // of a person's own token
+  std::optional<std::uint32_t> panel;  // its IPv4 address
+
+  bool is_anyone() const { return token_hash.empty() && !panel; }
+};
+
 // For a cancel, it has the id and who. If it has settings too, only those are withdrawn, with the levels that
 // its routes do not keep.
 struct SalvoRequest {
@@ -92,6 +100,8 @@ struct SalvoRequest {
 
   PlantTime not_before;  // with no frame: when its streams can play. It keeps its turn among takes at once.
   bool forces_only_spares = false;  // `force` then holds only for receivers' spare inputs
+  Caller caller;
+
   bool forces_all() const { return force && !forces_only_spares; }
 };
 

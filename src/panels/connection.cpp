@@ -166,6 +166,7 @@ void Connection::submit(Order order) {
   ++with_.counts.requests;
   ++unanswered_;
   SalvoRequest request = request_for(order, with_.matrix);
+  request.caller.panel = with_.address;
   // The registry may keep this past the end of the sockets' context, so it must not own the connection.
   SalvoCallback done = [weak = weak_from_this(), executor = socket_.get_executor(), order = std::move(order),
                         edition = with_.matrix.plant().edition.number(),

@@ -17,6 +17,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const routing::Service& service;
     const Matrix& matrix;
     Counts& counts;
+    std::uint32_t address = 0;  // the client's
   };
 
   // The client had not called by `absent_at`.

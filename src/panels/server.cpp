@@ -169,9 +169,9 @@ class Server::Sockets {
       session = std::make_unique<VideohubSession>(*matrix_, counts_, peer.to_string());
     if (protocol == Protocol::tsl)
       session = std::make_unique<TallySession>(std::bind_front(&Sockets::on_tally, this));
-    const auto connection =
-        std::make_shared<Connection>(Connection::Surroundings{service_, *matrix_, counts_}, std::move(socket),
-                                     std::move(session), absent_at);
+    const auto connection = std::make_shared<Connection>(
+        Connection::Surroundings{service_, *matrix_, counts_, peer.to_v4().to_uint()}, std::move(socket),
+        std::move(session), absent_at);
     clients_.push_back({protocol, peer.to_v4().to_uint(), connection});
     connection->start();
   }

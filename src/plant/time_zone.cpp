@@ -71,6 +71,14 @@ const TimeZone::Rules& TimeZone::rules() const {
 
 std::string TimeZone::name() const { return rules().zone.name(); }
 
+std::optional<PlantTime> TimeZone::parse(const std::string& pattern, const std::string& text) const {
+  absl::Time time;
+  if (!absl::ParseTime(pattern, text, rules().zone, &time, nullptr) || time < absl::UnixEpoch() ||
+      time >= absl::FromCivil(absl::CivilYear(2200), absl::UTCTimeZone()))
+    return std::nullopt;
+  return from_utc(time);
+}
+
 std::string TimeZone::format(std::string_view pattern, PlantTime time) const {
   return absl::FormatTime({pattern.data(), pattern.size()}, to_utc(time), rules().zone);
 }

@@ -32,6 +32,9 @@ class TimeZone {
   // As strftime does; %E3S is the second with its milliseconds.
   std::string format(std::string_view pattern, PlantTime time) const;
 
+  // The reverse. Nothing unless the text fits the pattern, and is of the years 1970 to 2200.
+  std::optional<PlantTime> parse(const std::string& pattern, const std::string& text) const;
+
   TimeOfDay time_of_day(FrameNumber frame, Rate rate) const;
 
   // The frame at which the clock next reads `time`. A reading of the last hour is that past frame, and not

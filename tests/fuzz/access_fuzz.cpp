@@ -24,6 +24,22 @@ security::Credentials make_credentials() {
   return credentials;
 }
 
+// An admin who is revoked, one who has expired, and a viewer. The seeds know their tokens.
+std::shared_ptr<KnownUsers> known_users() {
+  pb::Users users;
+  for (const char letter : {'r', 'e', 'w'}) {
+    pb::User& user = *users.add_users();
+    user.set_name(std::string(1, letter));
+    user.set_token_hash(hash_of_token("user-" + std::string(32, letter)));
+    user.set_rank(letter == 'w' ? pb::User::VIEWER : pb::User::ADMIN);
+    user.set_revoked(letter == 'r');
+    user.set_expires(letter == 'e' ? 1 : 0);
+  }
+  auto known = std::make_shared<KnownUsers>();
+  known->offer(users);
+  return known;
+}
+
 // The router has the last word on what a target means.
 api::Router admin_routes() {
   api::Router router;
@@ -48,7 +64,7 @@ void check_admitted(const web::Request& request, const web::Reply& /*reply*/) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;
-  static const web::Handler handler = launch::with_tokens(make_credentials(), check_admitted);
+  static const web::Handler handler = launch::with_tokens(make_credentials(), known_users(), check_admitted);
   const std::vector<std::string_view> lines = split({reinterpret_cast<const char*>(data), size}, '\n');
   if (lines.size() < 3) return -1;
   for (const char* peer : {"127.0.0.1", kDevice}) {

@@ -73,6 +73,20 @@ std::string past_time(Replicas& replicas, const std::string& option, const std::
   return for_the_api(read_moment(option, given, [&] { return replicas.start().time; }).time);
 }
 
+std::string coming_time(Replicas& replicas, const std::string& option, const std::string& given) {
+  static const std::regex kFromNow(R"((\d{1,4})(s|m|h|d))");
+  const PlantTime now = replicas.start().time;  // first, since the answer names the zone
+  if (std::smatch parts; std::regex_match(given, parts, kFromNow)) {
+    const Nanos unit = parts[2] == "s" ? Nanos{1s} : parts[2] == "m" ? 1min : parts[2] == "h" ? 1h : 24h;
+    return for_the_api(now + std::stoi(parts[1]) * unit);
+  }
+  for (const char* pattern : {"%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%S"}) {
+    if (const auto time = plant_time_zone().parse(pattern, given)) return for_the_api(*time);
+  }
+  throw Failure(Exit::usage,
+                option + " takes how long from now (30m, 8h, 3d), or a date and time ('2027-03-01 23:00')");
+}
+
 Period read_period(Replicas& replicas, const std::string& since, const std::string& until) {
   if (since.empty() && until.empty()) return {};
   const PlantTime now = replicas.start().time;

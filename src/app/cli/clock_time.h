@@ -17,8 +17,11 @@ std::string clock_time(const std::string& plant_time);
 // that long ago.
 std::string past_time(Replicas& replicas, const std::string& option, const std::string& given);
 
-// The same for --since and --until, either of which may be empty. It holds all that they could mean: the
-// whole of an hour that the clocks repeat, and up to a time of day that is still to come.
+// A time to come: how long from now, as in "8h", or a date and time by the plant's clock.
+std::string coming_time(Replicas& replicas, const std::string& option, const std::string& given);
+
+// As `past_time`, for --since and --until, either of which may be empty. It holds all that they could mean:
+// the whole of an hour that the clocks repeat, and up to a time of day that is still to come.
 struct Period {
   std::string since;
   std::string until;

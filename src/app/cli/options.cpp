@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "app/cli/print.h"
-#include "web/api/patterns.h"
+#include "plant/patterns.h"
 
 namespace fabric::cli {
 
@@ -83,10 +83,9 @@ std::string Selection::query() const {
 
 std::optional<std::string> Selection::lacking_from(const boost::json::array& rows) const {
   if (names.empty() || !sites.empty() || !statuses.empty()) return std::nullopt;
-  for (const std::string& name : api::split_patterns(fmt::to_string(fmt::join(names, ",")))) {
-    const auto has_it = [wanted = api::Patterns{name}](const boost::json::value& row) {
-      return api::matches_any(wanted, text_of(row, "name")) ||
-             api::matches_any(wanted, text_of(row, "label"));
+  for (const std::string& name : split_patterns(fmt::to_string(fmt::join(names, ",")))) {
+    const auto has_it = [wanted = Patterns{name}](const boost::json::value& row) {
+      return matches_any(wanted, text_of(row, "name")) || matches_any(wanted, text_of(row, "label"));
     };
     if (name.find_first_of("*?[") == std::string::npos && std::ranges::none_of(rows, has_it)) return name;
   }

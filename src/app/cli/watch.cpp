@@ -6,8 +6,8 @@
 #include "app/cli/options.h"
 #include "app/cli/print.h"
 #include "base/time/utc.h"
+#include "plant/patterns.h"
 #include "web/api/json_text.h"
-#include "web/api/patterns.h"
 
 namespace fabric::cli {
 namespace {
@@ -48,8 +48,7 @@ struct Watch {
   Exit run() {
     std::optional<Replicas> replicas(client);
     replicas->read("/api/v1/destinations" + selection.query());  // a mistake in the arguments ends it here
-    if (!selection.names.empty())
-      names = api::split_patterns(fmt::to_string(fmt::join(selection.names, ",")));
+    if (!selection.names.empty()) names = split_patterns(fmt::to_string(fmt::join(selection.names, ",")));
     start = Steady::now();
     while (true) {
       unread.clear();
@@ -115,8 +114,8 @@ struct Watch {
   }
 
   void show_change(const json::value& row) {
-    if (row.is_null() || !api::matches_any(names, text_of(row, "name")) ||
-        !api::matches_any(selection.sites, text_of(row, "site")))
+    if (row.is_null() || !matches_any(names, text_of(row, "name")) ||
+        !matches_any(selection.sites, text_of(row, "site")))
       return;
     Known& before = shown[text_of(row, "name")];
     before.listed = true;
@@ -146,7 +145,7 @@ struct Watch {
   };
 
   Selection selection;
-  api::Patterns names;
+  Patterns names;
   std::optional<double> duration_s;
   ClientOptions client;
   Steady::time_point start;

@@ -7,7 +7,9 @@
 #include <boost/url/parse.hpp>
 
 #include "host/runtime/address.h"
+#include "host/runtime/true_clock.h"
 #include "host/security/certificates.h"
+#include "host/security/issuing.h"
 #include "plant/units.h"
 #include "web/http/error.h"
 
@@ -44,14 +46,20 @@ std::string token_of(const web::Request& request) {
   return boost::istarts_with(value, "Basic ") ? basic_password(proof) : "";
 }
 
-// Any change that is not listed here is for an admin, so a new endpoint starts closed.
-Rank rank_needed(const web::Request& request) {
+// By segments, as the router reads it: they leave out a leading "/.", which the path keeps. Empty if it is no
+// URL.
+std::string path_of(const web::Request& request) {
   const auto url = boost::urls::parse_origin_form(request.target);
-  if (!url) return Rank::admin;
-  // By segments, as the router reads it: they leave out a leading "/.", which the path keeps.
+  if (!url) return {};
   std::string path = "/";
   for (const std::string& segment : url->segments()) path.append(segment) += '/';
-  if (path.starts_with("/api/v1/admin/")) return Rank::admin;
+  return path;
+}
+
+// Any change that is not listed here is for an admin, so a new endpoint starts closed.
+Rank rank_needed(const web::Request& request) {
+  const std::string path = path_of(request);
+  if (path.empty() || path.starts_with("/api/v1/admin/")) return Rank::admin;
   if (request.method == "GET") return Rank::viewer;
   if (request.method == "POST" && path.starts_with("/x-nmos/query/")) return Rank::viewer;  // a subscription
   if (path.starts_with("/api/v1/sources/") && path.ends_with("/audio-delay/")) return Rank::operator_;
@@ -71,16 +79,61 @@ web::Response refusal(int status, std::string_view cause) {
   return response;
 }
 
-web::Response ask_for_token() {
-  web::Response response = refusal(401, "this plant needs one of its tokens: Authorization: Bearer TOKEN");
+web::Response ask_for_token(std::string_view cause) {
+  web::Response response = refusal(401, cause);
   response.headers["www-authenticate"] = R"(Basic realm="fabric", Bearer realm="fabric")";
   return response;
 }
 
-std::optional<web::Response> refusal_for(std::optional<Rank> rank, Rank needed) {
-  if (!rank) return ask_for_token();
-  if (*rank < needed) return refusal(403, fmt::format("this needs the {} token", security::name_of(needed)));
-  return std::nullopt;
+// What a token is good for just now.
+struct Bearer {
+  std::optional<Rank> rank;
+  UserPtr user;  // unless it is one of the shared tokens
+  std::string flaw = "this plant needs one of its tokens: Authorization: Bearer TOKEN";  // if it has no rank
+  bool may_be_good = false;  // this process cannot tell yet
+};
+
+Bearer identify(const security::Credentials& credentials, const KnownUsers& known, const std::string& token) {
+  if (const auto rank = credentials.rank_of(token)) return {.rank = rank, .flaw = {}};
+  const UsersPtr users = known.get();
+  const bool looks_personal = token.starts_with(security::kUserTokenMark);
+  if (!users && looks_personal)
+    return {.flaw = "this process has yet to learn the users from the registry", .may_be_good = true};
+  const pb::User* user = users && token.size() >= security::kShortestSecret
+                             ? find_by_token(*users, hash_of_token(token))
+                             : nullptr;
+  if (user == nullptr)
+    return looks_personal ? Bearer{.flaw = "this token is nobody's; it may have been replaced"} : Bearer{};
+  Bearer bearer{.flaw = check_in_force(*user, PlantTime{runtime::true_now().time_since_epoch()})};
+  if (bearer.flaw.empty()) bearer = {static_cast<Rank>(user->rank()), UserPtr(users, user), {}};
+  return bearer;
+}
+
+std::optional<web::Response> refusal_for(const Bearer& bearer, const web::Request& request, Rank needed,
+                                         KnownUsers& users) {
+  if (bearer.may_be_good) return refusal(503, bearer.flaw);
+  if (!bearer.rank) {
+    if (request.headers.contains("authorization")) ++users.tokens_refused;
+    return ask_for_token(bearer.flaw);
+  }
+  std::string cause;
+  if (*bearer.rank < needed) {
+    cause = bearer.user ? fmt::format("{}this needs the rank of {}, which {} lacks", kNotAllowed,
+                                      security::name_of(needed), bearer.user->name())
+                        : fmt::format("this needs the {} token", security::name_of(needed));
+  } else if (bearer.user && is_limited(*bearer.user) && path_of(request).starts_with(kRegistration)) {
+    // It could relabel a receiver to fit its patterns, or replace the sender behind a source.
+    cause = fmt::format("{}{} has limits, and so may not register devices", kNotAllowed, bearer.user->name());
+  }
+  if (cause.empty()) return std::nullopt;
+  ++users.requests_forbidden;
+  return refusal(403, cause);
+}
+
+bool claims_a_user(const web::Request& request, const KnownUsers& known) {
+  const auto from = request.headers.find("from");
+  const UsersPtr users = from == request.headers.end() ? nullptr : known.get();
+  return users && find_user(*users, from->second) != nullptr;
 }
 
 // It ends, in place of its next message, once its token has been revoked.
@@ -157,31 +210,39 @@ http::PlainAccess plain_access(security::Credentials credentials) {
 }
 
 std::optional<web::Response> screen_upload(const security::Credentials& credentials,
+                                           const std::shared_ptr<KnownUsers>& users,
                                            const web::Request& head) {
   if (is_registration(head) && credentials.lists_device(head.peer)) return std::nullopt;
-  return refusal_for(credentials.rank_of(token_of(head)), std::max(rank_needed(head), Rank::operator_));
+  return refusal_for(identify(credentials, *users, token_of(head)), head,
+                     std::max(rank_needed(head), Rank::operator_), *users);
 }
 
-web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
+web::Handler with_tokens(security::Credentials credentials, std::shared_ptr<KnownUsers> users,
+                         web::Handler next) {
   return [shared = std::make_shared<const security::Credentials>(std::move(credentials)),
-          next = std::move(next)](web::Request request, const web::Reply& reply) {
+          users = std::move(users), next = std::move(next)](web::Request request, const web::Reply& reply) {
     const security::Credentials& credentials = *shared;
     // A browser's preflight never carries a token, and neither shows nor changes anything.
     if (request.method == "OPTIONS" && request.headers.contains("origin"))
       return next(std::move(request), reply);
 
     const std::string token = token_of(request);
-    const std::optional<Rank> rank = credentials.rank_of(token);
+    const Bearer bearer = identify(credentials, *users, token);
+    const std::optional<Rank> rank = bearer.rank;
     if (rank < Rank::operator_ && is_registration(request) && credentials.lists_device(request.peer)) {
       request.device = credentials.device_at(request.peer);
       return next(std::move(request), reply);
     }
-    if (auto refused = refusal_for(rank, rank_needed(request))) return reply(web::Ready{std::move(*refused)});
+    if (auto refused = refusal_for(bearer, request, rank_needed(request), *users))
+      return reply(web::Ready{std::move(*refused)});
     request.headers.erase("authorization");
-    request.rank = security::name_of(*rank);
+    request.rank = security::name_of(rank.value_or(Rank::viewer));
+    request.user = bearer.user;
+    request.claims_a_user = !bearer.user && claims_a_user(request, *users);
     if (request.method != "GET") return next(std::move(request), reply);
-    next(std::move(request),
-         guarding_streams(reply, [shared, token] { return shared->rank_of(token).has_value(); }));
+    next(std::move(request), guarding_streams(reply, [shared, users, token] {
+           return identify(*shared, *users, token).rank.has_value();
+         }));
   };
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/io/web.h"
+#include "control/users.h"
 #include "host/security/credentials.h"
 #include "web/http/client.h"
 #include "web/http/server.h"
@@ -19,8 +20,9 @@ Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& pr
 // Throws if nobody could reach the process, because the certificate is not for its address.
 void check_certificate(const security::Credentials& credentials, const Process& process);
 
-// Passes on only the requests whose token has the rank for them.
-web::Handler with_tokens(security::Credentials credentials, web::Handler next);
+// Passes on only the requests whose token has the rank for them, and says whose it is.
+web::Handler with_tokens(security::Credentials credentials, std::shared_ptr<KnownUsers> users,
+                         web::Handler next);
 
 // For a client of the plant's own processes.
 http::Access access_as(security::Rank rank, const Credentials& credentials);
@@ -30,6 +32,7 @@ http::PlainAccess plain_access(security::Credentials credentials);
 
 // For http::ServerOptions. Only an operator, an admin or a listed device has cause to send a large body.
 std::optional<web::Response> screen_upload(const security::Credentials& credentials,
+                                           const std::shared_ptr<KnownUsers>& users,
                                            const web::Request& head);
 
 }  // namespace fabric::launch

@@ -293,8 +293,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);
     where.plain = plain_access(*credentials);
-    where.screen_upload = std::bind_front(screen_upload, *credentials);
-    handler = with_tokens(*credentials, std::move(handler));
+    where.screen_upload = std::bind_front(screen_upload, *credentials, role.users);
+    handler = with_tokens(*credentials, role.users, std::move(handler));
   }
   if (replica) {
     handler = editions::per_edition(

@@ -50,6 +50,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
   auto machine = std::make_unique<ReplicaRole>(plant, self, io, options, now);
   ReplicaRole& replica = *machine;
   role.machine = std::move(machine);
+  role.users = replica.registry().users();
   editions::Drafts& drafts = role.editions->drafts();
   const auto notice = std::make_shared<editions::AdvanceNotice>(replica.registry(), io, drafts);
   replica.registry().on_edition_notice(std::bind_front(&editions::AdvanceNotice::on_message, notice));
@@ -95,6 +96,7 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
   role.editions->follow_with({[self, &io](const Plant& edition) { RingWriter::prepare(edition, self, io); },
                               std::bind_front(&Station::take_edition, &node),
                               std::bind_front(&Agent::leave, &node.agent())});
+  role.users = node.agent().contacts().users();
   node.agent().keep_aired_in(options.aired);
   node.agent().on_edition = std::bind_front(&Editions::offer, role.editions.get());
   role.web = per_edition(
@@ -119,6 +121,7 @@ void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, con
                   RunningRole& role) {
   auto router = std::make_unique<RouterRole>(plant, self, io, now);
   role.editions->follow_with({.take_up = std::bind_front(&Station::take_edition, router.get())});
+  role.users = router->heartbeat().contacts().users();
   router->heartbeat().on_edition = std::bind_front(&Editions::offer, role.editions.get());
   role.web = per_edition(*role.editions, options.web_context,
                          [self, &io, &station = *router, hooks = options.hooks](const Plant& edition) {

@@ -6,6 +6,7 @@
 #include "base/io/io.h"
 #include "base/io/web.h"
 #include "clock/round_trip_file.h"
+#include "control/users.h"
 #include "node/agent/aired_disk.h"
 #include "registry/as_run/storage.h"
 #include "web/editions/editions.h"
@@ -45,6 +46,7 @@ struct RunningRole {
   std::unique_ptr<Machine> machine;
   web::Handler web;              // valid while the machine lives
   std::shared_ptr<void> worker;  // of the web API, which must stop before either goes
+  std::shared_ptr<KnownUsers> users;
 };
 
 // Either runtime does this to every edition before the process sees it. A replica needs all of it.

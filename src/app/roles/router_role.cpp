@@ -90,6 +90,7 @@ void RouterRole::follow_drain(LocalTime now, bool drained) {
 
 void RouterRole::count(const CounterSink& sink) const {
   Station::count(sink);
+  heartbeat_.contacts().users()->count(sink);
   sink("packets_received", packets_received_ + forwarder().kernel().packets_unseen());
   sink("packets_unwanted", packets_unwanted_);
 }

@@ -7,6 +7,10 @@
 #include <memory>
 #include <string>
 
+namespace fabric::pb {
+class User;
+}
+
 namespace fabric::web {
 
 using Headers = std::map<std::string, std::string>;  // names in lower case
@@ -20,6 +24,8 @@ struct Request {
   std::string rank;    // of its token, in a plant with credentials
   std::string device;  // if it came without one: the first address on its line of devices.txt
   std::function<std::chrono::nanoseconds()> age;  // of a change, since this host received it; may be unset
+  std::shared_ptr<const pb::User> user;           // if it came with a person's own token
+  bool claims_a_user = false;  // its From header has the name of one, but it lacks their token
 };
 
 // The sending side of a long-lived reply. Any thread may use it, and no call blocks.

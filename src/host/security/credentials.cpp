@@ -16,8 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kShortestSecret = 32;
-
 // `in_use` has the tokens of the last reading, by rank, and is empty at first.
 std::vector<std::pair<Rank, std::string>> read_tokens(const fs::path& folder,
                                                       std::vector<std::string>& in_use) {

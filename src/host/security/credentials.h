@@ -18,6 +18,8 @@ enum class Rank : std::uint8_t { viewer, operator_, admin };
 inline constexpr std::array<std::string_view, 3> kRankNames{"viewer", "operator", "admin"};
 constexpr std::string_view name_of(Rank rank) { return kRankNames[static_cast<std::size_t>(rank)]; }
 
+inline constexpr std::size_t kShortestSecret = 32;
+
 // A file's one word. Throws, without quoting the file, if it cannot be read or is too short to be a secret.
 std::string read_secret(const std::filesystem::path& file);
 

@@ -108,6 +108,13 @@ void replace_authority(const fs::path& folder) {
   write_private(folder / kAuthority, made.certificate + text_in(folder / kAuthority));
 }
 
+std::string make_user_token(const fs::path& file) {
+  if (fs::exists(fs::symlink_status(file)))
+    throw std::runtime_error(fmt::format("{} exists already; name a new file for the token", file.string()));
+  write_durably(file, std::string(kUserTokenMark) + new_secret(), kOwnerOnly, {});
+  return read_secret(file);
+}
+
 void replace_token(const fs::path& folder, Rank rank, bool overlap) {
   const fs::path file = token_file(folder, name_of(rank));
   const std::string token = (overlap ? overlap_mark(read_secret(file)) : "") + new_secret();

@@ -29,4 +29,8 @@ void replace_token(const std::filesystem::path& folder, Rank rank,
 void revoke_replaced(const std::filesystem::path& folder);
 void check_revocable(const std::filesystem::path& folder);  // throws if that would, and changes nothing
 
+// Makes a person's token, in a new file that only its owner may read. Throws if the file exists.
+inline constexpr std::string_view kUserTokenMark = "user-";
+std::string make_user_token(const std::filesystem::path& file);
+
 }  // namespace fabric::security

@@ -302,6 +302,7 @@ void Agent::count(const CounterSink& sink) const {
   sink("hints_expired", takes_.hints_expired);
   sink("control_malformed", malformed_);
   sink("control_from_other_plant", other_plant_);
+  contacts_.users()->count(sink);
 }
 
 }  // namespace fabric

@@ -80,6 +80,7 @@ class Agent final : public Switcher {
   const Crosspoint& crosspoint(DestinationId destination) const { return crosspoints_[slots_[destination]]; }
 
   bool is_informed() const { return revision_ > 0 || nothing_stored_; }  // of its routes and settings
+  const Contacts& contacts() const { return contacts_; }
   Era era() const { return era_; }
   const SettingsByKey& settings() const { return settings_; }
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to

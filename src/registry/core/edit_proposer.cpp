@@ -4,6 +4,7 @@
 #include "control/switching.h"
 #include "control/timing.h"
 #include "registry/planning/lost_salvos.h"
+#include "registry/planning/rights.h"
 #include "registry/state/content.h"
 
 namespace fabric::registry {
@@ -82,7 +83,8 @@ void note_standing(const Context& context, SalvoResult& edit) {
 }  // namespace
 
 std::optional<Wait> EditProposer::consider(const ForwardedRequest& forwarded, std::function<void()> settled) {
-  const SalvoRequest& request = *forwarded.request;
+  const auto allowed = within_rights(context_, forwarded.request);
+  const SalvoRequest& request = *allowed;
   Plan plan{.result = blank_result(request, forwarded.asked.value_or(context_.time()))};
   pb::Entry entry;
   pb::SalvoEntry& salvo = *entry.mutable_salvo();
@@ -107,10 +109,10 @@ std::optional<Wait> EditProposer::consider(const ForwardedRequest& forwarded, st
   }
   // A mistyped name must not leave an operator believing that all the rest is locked.
   const auto unknown = std::ranges::find(plan.result.routes, TakeState::rejected, &RouteResult::state);
-  if (unknown != plan.result.routes.end()) {
+  if (unknown != plan.result.routes.end() || !request.refusal.empty()) {
     plan.result.outcome = Outcome::rejected;
     plan.result.refusal = Refusal::invalid;
-    plan.result.reason = unknown->reason;
+    plan.result.reason = request.refusal.empty() ? unknown->reason : request.refusal;
     plan.result.routes.clear();
     salvo.clear_third_parties();
   }
@@ -119,7 +121,7 @@ std::optional<Wait> EditProposer::consider(const ForwardedRequest& forwarded, st
   encode(request.intent, *salvo.mutable_intent());
   salvo.mutable_intent()->set_override_locks(request.override_locks);
   salvo.mutable_intent()->mutable_seen_locks()->Add(request.seen_locks.begin(), request.seen_locks.end());
-  salvo.set_content(content_digest(context_.plant, request));
+  salvo.set_content(content_digest(context_.plant, *forwarded.request));
   salvo.set_call(forwarded.call);
   salvo.set_force(request.force);
   salvo.set_large_library(verb_of(request.intent) == Verb::save);

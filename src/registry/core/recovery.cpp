@@ -318,6 +318,7 @@ log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Resto
     if (restored->locks) restore_locks(state, *restored);
   }
   doubt_inputs(state, context.time());
+  state.restore_users(restored != nullptr ? restored->users : pb::Users(), context.time());
 
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);

@@ -124,6 +124,8 @@ std::shared_ptr<const Library> Registry::library() const {
   return replica_->library;
 }
 
+const std::shared_ptr<KnownUsers>& Registry::users() const { return replica_->users(); }
+
 void Registry::watch_stalls(const Stalls& stalls) { replica_->watch_stalls(stalls); }
 
 Annals Registry::annals() { return replica_->chronicle.freeze(); }
@@ -208,6 +210,7 @@ void Registry::count(const CounterSink& sink) const {
   sink("reports_unproven", counts.stale_reports);
   sink("control_malformed", counts.malformed);
   sink("control_from_other_plant", counts.other_plant);
+  users()->count(sink);
   context.log->report(sink);
   replica_->recorder->count(sink);
   if (context.annex != nullptr) context.annex->count(sink);

@@ -83,6 +83,8 @@ class Registry {
   // The saved salvos as this replica has them, which no quorum has confirmed. Any thread may call this.
   std::shared_ptr<const registry::Library> library() const;
 
+  const std::shared_ptr<KnownUsers>& users() const;
+
   // What this replica has seen change. It may be called from a status callback, and needs no poll.
   registry::Annals annals();
   as_run::View as_run_view();  // likewise

@@ -156,6 +156,7 @@ LocalTime Replica::poll() {
   publisher_.poll();
   const SteadyTime next_look = leader_.poll();
   numbering_.poll();
+  sweeper_.poll(context, leader_.active(), tracker);
   lamps.poll(leader_);
   hand_over_if_unfit();
   warn_of_strangers();
@@ -239,6 +240,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .records = context.same_plant() ? context.state.freeze_records() : History::Records{},
           .overrides = context.state.freeze_overrides(),
           .library = context.state.library(),
+          .users = context.state.users(),
           .drains = context.state.drains(),
           .takes = context.evidence.takes(),
           .strains = paths_.strains(),
@@ -294,6 +296,7 @@ void Replica::leave_service() {
 
 void Replica::follow_service() {
   if (std::exchange(in_service_, context.in_service()) || !in_service_) return;
+  users()->offer(*context.state.users());
   publisher_.resume();
   context.reservations.touch_all();
   tracker.forward_all_again();

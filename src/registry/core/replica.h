@@ -6,6 +6,7 @@
 #include "base/io/lending_mutex.h"
 #include "control/heartbeat.h"
 #include "registry/as_run/storage.h"
+#include "registry/core/cue_sweeper.h"
 #include "registry/core/drain_watch.h"
 #include "registry/core/earshot.h"
 #include "registry/core/listeners.h"
@@ -48,6 +49,7 @@ class Replica final : public log::Application {
   std::optional<ProcessId> fuller_replica() const;
   bool holds_later_edition() const;
   bool is_of_another_life() const;
+  const std::shared_ptr<KnownUsers>& users() const { return heartbeat_.contacts().users(); }
 
   void apply(LocalTime now, const log::Committed& committed) override;
   log::SnapshotPieces snapshot() override;
@@ -123,6 +125,7 @@ class Replica final : public log::Application {
   Leader leader_{context, under_way_, checker_, frames_, planner_, publisher_};
   Reconciler reconciler_{context, under_way_, frames_, publisher_, leader_};
   PanelNumbering numbering_{context, leader_};
+  CueSweeper sweeper_;
   Loans loans_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_log_poll_;

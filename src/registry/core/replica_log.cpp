@@ -49,6 +49,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (entry->salvo().has_intent() || entry->has_number_names()) listeners.note_news();
   if (entry->has_catalog() || !context.same_plant()) leave_service();
   if (in_service_) {
+    if (entry->salvo().has_intent()) users()->offer(*context.state.users());
     publisher_.push(*entry, changed);
     // What this replica planned is reserved already.
     if (!entry->has_salvo() || !leader_.has_planned(entry->salvo())) context.reservations.touch(changed);
@@ -153,6 +154,10 @@ void Replica::probe(const std::string& name) {
 void Replica::tally(const pb::Entry& entry, std::size_t changed) {
   Counts& counts = context.counts;
   counts.takes_rescheduled += entry.amend().rescheduled_size();
+  const pb::Result& result = entry.salvo().result();
+  const auto is_of_limits = [](const auto& refused) { return is_forbidden(refused.reason()); };
+  if (is_of_limits(result) || std::ranges::any_of(result.notes(), is_of_limits))
+    ++users()->requests_forbidden;
   counts.takes_failed += entry.amend().failed_size();
   if (entry.salvo().repair()) {
     counts.repairs += changed;

@@ -142,6 +142,8 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
     answer.mutable_grant()->set_epoch(context.log->epoch());
     answer.mutable_grant()->set_drains_revision(rank_of_drain(context, from));
   }
+  if (has_quorum && report.users_version() < context.state.users()->version())
+    *answer.mutable_grant()->mutable_users() = *context.state.users();
   if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
   if (has_quorum && context.annex != nullptr) context.annex->tell_groups(from, *answer.mutable_grant());
   answer.mutable_grant()->set_nothing_stored(has_quorum && publisher_.has_nothing_for(from));
@@ -167,7 +169,9 @@ void Replica::check_history(ProcessId node) {
 
 void Replica::on_request(ProcessId from, const pb::Request& message) {
   auto request = decode(message);
-  if (!request) {
+  // No other process has cause to, and a stolen one must not enrol its thief.
+  const bool is_from_replica = context.plant.processes[from].role == Role::registry;
+  if (!request || (!is_from_replica && is_for_admins(verb_of(request->intent)))) {
     ++context.counts.malformed;
   } else if (context.plant.processes[from].role == Role::node) {
     on_activation(from, message, std::move(*request));

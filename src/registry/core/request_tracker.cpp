@@ -6,6 +6,7 @@
 #include "registry/core/timing.h"
 #include "registry/planning/intents.h"
 #include "registry/planning/lost_salvos.h"
+#include "registry/planning/rights.h"
 
 namespace fabric::registry {
 namespace {
@@ -50,12 +51,42 @@ void RequestTracker::submit(SalvoRequest request, SalvoCallback done) {
                               "the clocks go forward over that time of day"));
     }
   }
+  apply_limits(request);
   if (!request.dry_run && !context_.state.history().knows(digest(request.id))) {
     return wait_for_entry(std::move(request), false, std::move(done));
   }
   const auto shared = std::make_shared<const SalvoRequest>(std::move(request));
   if (shared->dry_run) return dry_run(shared, std::move(done));
   confirm_resend(shared, context_.steady() + timing::kRequestLife, std::move(done));
+}
+
+// The leader has the last word. But a route that it will refuse must not be hinted, and fetch media,
+// meanwhile.
+void RequestTracker::apply_limits(SalvoRequest& request) const {
+  const pb::User* user = request.caller.is_anyone() ? nullptr : user_behind(context_, request.caller);
+  if (user == nullptr) return;
+  if (user->has_panel()) request.who += " at " + user->name();  // its locks still go by its address
+  if (verb_of(request.intent) <= Verb::fire)
+    request = *within_rights(context_, std::make_shared<const SalvoRequest>(std::move(request)));
+}
+
+// A cancel's entry names only an id, so it is judged here, once a quorum has confirmed the users and the
+// record.
+void RequestTracker::cancel_within_limits(SalvoRequest request, SalvoCallback done) {
+  const SalvoKey key = digest(request.id);
+  const SteadyTime deadline = context_.steady() + request.patience.left();
+  auto judge = [this, key, deadline, request = std::move(request),
+                done = std::move(done)](bool confirmed) mutable {
+    if (!confirmed) return done(no_answer(request.id));
+    if (std::string refusal = check_cancel(context_, request); !refusal.empty())
+      return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(refusal)));
+    const pb::User* user = user_behind(context_, request.caller);
+    if (!context_.state.history().record(key) && user->rank() != pb::User::ADMIN)
+      return done(on_record(context_, request.id));  // nothing says whose it would stop
+    request.patience.age = [left = deadline - context_.steady()] { return timing::kRequestLife - left; };
+    wait_for_entry(std::move(request), true, std::move(done));
+  };
+  confirm(deadline - context_.steady(), std::move(judge), {}, key);
 }
 
 // The entry may be older than the resend, and so may a cancel that this replica has yet to apply.
@@ -75,6 +106,7 @@ void RequestTracker::cancel(SalvoRequest request, SalvoCallback done) {
   if (std::string flaw = check_request(request, true); !flaw.empty()) {
     return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
   }
+  if (!request.caller.token_hash.empty()) return cancel_within_limits(std::move(request), std::move(done));
   wait_for_entry(std::move(request), true, std::move(done));
 }
 

@@ -45,6 +45,8 @@ class RequestTracker {
   void stop_expecting(SalvoKey key) { forwarder_.stop_expecting(key); }
 
  private:
+  void apply_limits(SalvoRequest& request) const;
+  void cancel_within_limits(SalvoRequest request, SalvoCallback done);
   void excuse_judging(SalvoRequest& request) const;
   void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);
   void answer(const OpenRequest& open, const pb::Entry& entry);

@@ -8,6 +8,7 @@
 
 #include "base/io/lending_mutex.h"
 #include "base/media/mark.h"
+#include "control/users.h"
 #include "plant/paths.h"
 #include "registry/evidence/evidence.h"
 #include "registry/evidence/lamps.h"
@@ -121,6 +122,7 @@ class StatusSnapshot {
     registry::History::Records records;
     registry::Overrides overrides;
     std::shared_ptr<const registry::Library> library;
+    UsersPtr users = std::make_shared<pb::Users>();
     std::shared_ptr<const registry::Drains> drains;
     registry::TakeReports takes;
     std::vector<Strain> strains;  // by process, or none

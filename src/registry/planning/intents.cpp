@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "registry/planning/rights.h"
 #include "registry/planning/undo.h"
 
 namespace fabric::registry {
@@ -32,25 +33,8 @@ void skip_all_but(std::span<const RouteRequest> listed, std::vector<RouteRequest
   }
 }
 
-}  // namespace
-
-bool is_stale(const Context& context, const SalvoRequest& request) {
-  const auto* fire = std::get_if<ask::Fire>(&request.intent);
-  if (const pb::Saved* saved = fire != nullptr ? context.state.library()->find(fire->name) : nullptr) {
-    const bool same = fire->revision == saved->revision();
-    if (fire->latest ? !same : same && request.routes.empty() && saved->count() > 0) return true;
-  }
-  const Plant& plant = context.plant;
-  if (request.edition.value_or(plant.edition.number()) >= plant.edition.number()) return false;
-  const auto is_removed = [&](FlowId flow) { return plant.has_flow(flow) && plant.flows[flow].removed; };
-  return std::ranges::any_of(request.routes, [&](const RouteRequest& route) {
-    return !route.refusal.empty() || std::ranges::any_of(route.flows, is_removed) ||
-           (route.destination < plant.destinations.size() && plant.destinations[route.destination].removed);
-  });
-}
-
-std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderWay& under_way,
-                                            std::shared_ptr<const SalvoRequest> request) {
+std::shared_ptr<const SalvoRequest> with_routes(const Context& context, const UnderWay& under_way,
+                                                std::shared_ptr<const SalvoRequest> request) {
   if (std::ranges::any_of(request->settings, std::bind_front(would_be_ignored, std::cref(context))))
     return refused(*request, std::string(kEstranged));
   if (verb_of(request->intent) == Verb::undo) {
@@ -72,6 +56,28 @@ std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderW
                   .intent = *fire,
                   .fingerprint = request->fingerprint},
                  std::move(refusal));
+}
+
+}  // namespace
+
+bool is_stale(const Context& context, const SalvoRequest& request) {
+  const auto* fire = std::get_if<ask::Fire>(&request.intent);
+  if (const pb::Saved* saved = fire != nullptr ? context.state.library()->find(fire->name) : nullptr) {
+    const bool same = fire->revision == saved->revision();
+    if (fire->latest ? !same : same && request.routes.empty() && saved->count() > 0) return true;
+  }
+  const Plant& plant = context.plant;
+  if (request.edition.value_or(plant.edition.number()) >= plant.edition.number()) return false;
+  const auto is_removed = [&](FlowId flow) { return plant.has_flow(flow) && plant.flows[flow].removed; };
+  return std::ranges::any_of(request.routes, [&](const RouteRequest& route) {
+    return !route.refusal.empty() || std::ranges::any_of(route.flows, is_removed) ||
+           (route.destination < plant.destinations.size() && plant.destinations[route.destination].removed);
+  });
+}
+
+std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderWay& under_way,
+                                            std::shared_ptr<const SalvoRequest> request) {
+  return within_rights(context, with_routes(context, under_way, std::move(request)));
 }
 
 }  // namespace fabric::registry

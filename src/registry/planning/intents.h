@@ -7,7 +7,7 @@
 namespace fabric::registry {
 
 // For an undo, the routes that put its salvo's destinations back. For a saved salvo that has been edited
-// since its routes were read, a refusal. Any other request is returned as it is.
+// since its routes were read, a refusal. Then its caller's limits are applied.
 std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderWay& under_way,
                                             std::shared_ptr<const SalvoRequest> request);
 

@@ -42,6 +42,7 @@ struct Restored {
   ThirdPartyLocks third_party_locks;  // go with `locks`
   std::optional<Library> library;
   NumberedNames numbered;
+  pb::Users users;
   std::optional<std::vector<pb::Setting>> settings;
 
   std::string who;

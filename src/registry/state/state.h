@@ -4,6 +4,7 @@
 #include <set>
 
 #include "registry/log/log.h"
+#include "registry/state/enrolment.h"
 #include "registry/state/input_flows.h"
 #include "registry/state/library.h"
 #include "registry/state/locks.h"
@@ -58,6 +59,7 @@ class State {
   }
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
   void restore_library(Library library);  // from a backup, which may be of another log
+  void restore_users(const pb::Users& restored, PlantTime now) { merge_users(users_, restored, now); }
   void set_numbered(NumberedNames names) {
     numbered_ = std::make_shared<const NumberedNames>(std::move(names));
   }
@@ -90,6 +92,7 @@ class State {
   const History& history() const { return history_; }
   const Settings& settings() const { return settings_; }
   const std::shared_ptr<const Library>& library() const { return library_; }
+  const UsersPtr& users() const { return users_; }
   const std::shared_ptr<const Drains>& drains() const { return drains_; }
   const std::shared_ptr<const ThirdPartyLocks>& third_party_locks() const { return third_party_locks_; }
   const std::shared_ptr<const NumberedNames>& numbered() const { return numbered_; }
@@ -156,6 +159,7 @@ class State {
   History history_;
   Settings settings_;
   std::shared_ptr<const Library> library_ = std::make_shared<Library>();
+  UsersPtr users_ = std::make_shared<pb::Users>();
   Overrides overrides_;
   UnadoptedNodes unadopted_;
   std::shared_ptr<const ThirdPartyLocks> third_party_locks_ = std::make_shared<ThirdPartyLocks>();

@@ -26,6 +26,8 @@ Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
                        [&](const ask::Undrain& undrain) { return apply_undrain(undrain); },
                        [&](const ask::NewEdition& edition) { return apply_edition(edition, entry, changed); },
                        [&](const ask::Acknowledge&) { return apply_acknowledge(result); },
+                       [&](const ask::Enrol& asked) { return enrol(users_, asked, result); },
+                       [&](const ask::Revoke& asked) { return revoke(users_, asked, result); },
                        [](const auto&) { return std::string("the entry does not say what it changes"); }},
                  decode(entry.intent()));
   if (!refusal.empty()) reject(result, std::move(refusal));

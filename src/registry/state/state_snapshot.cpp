@@ -179,6 +179,7 @@ log::SnapshotPieces State::snapshot() {
   writer.head.set_revision(revision_);
   writer.head.set_lineage(lineage_);
   if (naming_.file() != 0) *writer.head.mutable_naming() = naming_;
+  if (users_->version() != 0) *writer.head.mutable_users() = *users_;
   writer.head.set_drains_revision(drains_->revision);
   if (!drains_->names.empty() && drains_->last_drain != drains_->revision)
     writer.head.set_last_drain(drains_->last_drain);
@@ -201,6 +202,7 @@ void State::restore(std::span<const std::string> pieces) {
       state.revision_ = piece.revision();
       state.lineage_ = piece.lineage();
       state.naming_ = piece.naming();
+      state.users_ = std::make_shared<const pb::Users>(piece.users());
       for (const pb::Unadopted& node : piece.unadopted()) state.unadopted_[node.node()] = node;
       state.drains_ = std::make_shared<const Drains>(
           Drains{piece.drains_revision(),

@@ -17,6 +17,7 @@
 #include "web/api/salvo_json.h"
 #include "web/api/settings_json.h"
 #include "web/api/status_json.h"
+#include "web/api/users.h"
 
 namespace fabric::api {
 namespace {
@@ -169,6 +170,8 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
     write_numbered(json.key("destinations"), numbered.destinations);
     json.close('}');
   }
+  if (const pb::Users& users = *status.contents().users; !users.users().empty())
+    write_users(json.key("users"), users, true, status.time());
   return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
 }
 
@@ -210,6 +213,7 @@ Backup read_backup(std::string_view body, const Names& names) {
     backup.rest.settings = read_settings(*settings, names.plant(), backup.skipped);
   if (const auto* saved = object->if_contains("saved"))
     backup.rest.library = read_library(*saved, backup.rest.settings.value_or(std::vector<pb::Setting>()));
+  if (const auto* users = object->if_contains("users")) backup.rest.users = read_users(*users);
   if (const auto* given = object->if_contains("panel_numbers")) {
     const Field numbers(*given, "panel_numbers");
     backup.rest.numbered = {read_numbered(numbers["sources"]), read_numbered(numbers["destinations"])};

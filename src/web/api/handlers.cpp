@@ -61,7 +61,7 @@ void add_takes(Router& router, const char* path, const routing::Requests& reques
 void add_changes(Router& router, const routing::Requests& requests, const GetNames& names) {
   add_takes(router, "/api/v1/salvos", requests, names);
   router.add({"DELETE", "/api/v1/salvos/{id}"}, [requests, names](const Call& call, web::Reply reply) {
-    requests.cancel({.id = salvo_id(call), .who = who_asks(call.request), .patience = {call.request.age}},
+    requests.cancel(Asker(call.request).sign({.id = salvo_id(call), .patience = {call.request.age}}),
                     answer_as(SalvoVerb::cancel, names, std::move(reply)));
   });
 }
@@ -186,7 +186,7 @@ Router replica_routes(const ProcessView& process, Registry& registry,
                     process.sender_on_air,
                     service};
   for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_as_run_route,
-                                add_why_route, add_events_route, add_drain_routes})
+                                add_why_route, add_events_route, add_drain_routes, add_user_routes})
     add_routes(router, front);
   if (add_more) add_more(router, front);
   add_recovery_routes(router, process, registry, {replica, &replica->names()});

@@ -18,7 +18,7 @@ void check_list(std::string_view key, const boost::json::value& value) {
 }
 
 web::Response write_lock_reply(const SalvoResult& result, const Names& names) {
-  if (result.refusal == Refusal::invalid && result.routes.empty())
+  if (result.refusal == Refusal::invalid && result.routes.empty() && !is_forbidden(result))
     return http::error_response(400, result.reason);
   return write_salvo(result, SalvoVerb::submit, names);
 }

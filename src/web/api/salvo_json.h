@@ -6,6 +6,7 @@
 
 #include "base/io/web.h"
 #include "control/salvo.h"
+#include "control/users.h"
 #include "web/api/json_text.h"
 #include "web/api/names.h"
 #include "web/api/router.h"
@@ -37,8 +38,19 @@ bool read_query_flag(const Call& call, const std::string& key);
 // The query's "limit", from 1 to `most`. Throws BadRequest.
 std::size_t read_query_limit(const Call& call, std::size_t usual, std::size_t most);
 
-// For the record: the client's address, its token's rank, and the name that it gives in a From header.
+// For the record: the client's address, and whose token it has, or else its token's rank and the name that it
+// gives in a From header.
 std::string who_asks(const web::Request& request);
+
+// The same, with the user whose limits apply.
+struct Asker {
+  explicit Asker(const web::Request& request) : who(who_asks(request)), user(request.user) {}
+
+  SalvoRequest sign(SalvoRequest request) const;
+
+  std::string who;
+  UserPtr user;  // or null
+};
 
 // Sets who asks, and for how long they wait. Throws BadRequest.
 void read_sender(const web::Request& from, SalvoRequest& request);

@@ -13,6 +13,7 @@ int http_status(const SalvoResult& result, SalvoVerb verb) {
     return verb == SalvoVerb::submit && !result.dry_run && !result.resent ? 201 : 200;
   }
   if (result.refusal == Refusal::unavailable) return 503;
+  if (verb != SalvoVerb::look_up && is_forbidden(result)) return 403;
   return result.refusal == Refusal::id_reused || verb == SalvoVerb::cancel ? 409 : 200;
 }
 

@@ -317,6 +317,7 @@ std::size_t read_query_limit(const Call& call, std::size_t usual, std::size_t mo
 }
 
 std::string who_asks(const web::Request& request) {
+  if (request.user) return fmt::format("{} at {}{}", request.user->name(), request.peer, kOwnToken);
   const auto from = request.headers.find("from");
   std::string known =
       request.rank.empty() ? request.peer : fmt::format("{} ({})", request.peer, request.rank);
@@ -324,11 +325,19 @@ std::string who_asks(const web::Request& request) {
   if (from->second.size() > kMaxWhoBytes || !is_plain_text(from->second)) {
     throw BadRequest(fmt::format("the From header must be UTF-8 text of at most {} bytes", kMaxWhoBytes));
   }
-  return fmt::format("{} at {}", from->second, known);
+  // So it owns none of that user's locks and salvos. A refusal would shut out whoever logs in under that
+  // name.
+  return fmt::format("{}{} at {}", from->second, request.claims_a_user ? " (unproven)" : "", known);
+}
+
+SalvoRequest Asker::sign(SalvoRequest request) const {
+  request.who = who;
+  if (user) request.caller.token_hash = user->token_hash();
+  return request;
 }
 
 void read_sender(const web::Request& from, SalvoRequest& request) {
-  request.who = who_asks(from);
+  request = Asker(from).sign(std::move(request));
   request.patience.age = from.age;
   request.patience.until = time_in_header(from, "Fabric-Deadline");
   if (const auto sent = time_in_header(from, "Fabric-Sent"))

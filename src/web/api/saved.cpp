@@ -96,7 +96,8 @@ void keep_given_routes(const boost::json::value& given, SalvoRequest& request) {
   }
   auto& save = std::get<ask::Save>(request.intent);
   save.routes = boost::json::serialize(given);
-  save.count = std::exchange(request.routes, {}).size();
+  save.count = request.routes.size();
+  if (request.caller.is_anyone()) request.routes.clear();  // or else they are judged by its limits
 }
 
 std::vector<DestinationId> chosen_destinations(const boost::json::value& current, const Names& names) {
@@ -114,7 +115,12 @@ void read_and_save(const Front& front, Place place, SalvoRequest request,
                place](const std::shared_ptr<const StatusSnapshot>& status) mutable {
     JsonText json;
     json.open('[');
-    for (DestinationId id : destinations) write_route(json, *front.names, id, status->destination(id).wanted);
+    for (const DestinationId id : destinations) {
+      const DestinationStatus seen = status->destination(id);
+      write_route(json, *front.names, id, seen.wanted);
+      if (!request.caller.is_anyone())
+        request.routes.push_back({id, Route(seen.wanted.begin(), seen.wanted.end())});
+    }
     std::get<ask::Save>(request.intent).routes =
         boost::json::serialize(with_lacking_levels_cleared(parse_json(json.close(']').take()), *front.names));
     front.submit_now(std::move(request), reply);

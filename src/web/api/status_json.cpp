@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "base/time/utc.h"
+#include "plant/patterns.h"
 #include "web/api/json_text.h"
 #include "web/api/link_rows.h"
 #include "web/api/offsets_json.h"
 #include "web/api/operations_json.h"
-#include "web/api/patterns.h"
 #include "web/api/salvo_json.h"
 #include "web/api/words.h"
 #include "web/http/error.h"

@@ -37,7 +37,7 @@ web::Response single_reply(const Mirror& mirror, const PatchOutcome& outcome) {
 
 void patch_one(Kind kind, Service& service, const Call& call, const web::Reply& reply) {
   patch_ends(service, kind, {{call.arguments.at("id"), api::parse_json(call.request.body)}},
-             api::who_asks(call.request), [&service, reply](const std::vector<PatchOutcome>& outcomes) {
+             api::Asker(call.request), [&service, reply](const std::vector<PatchOutcome>& outcomes) {
                reply(web::Ready{single_reply(service.mirror(), outcomes.front())});
              });
 }
@@ -62,7 +62,7 @@ void patch_many(Kind kind, Service& service, const Call& call, const web::Reply&
   const std::vector<Patch> patches = read_bulk(call.request.body);
   std::vector<std::string> ids(patches.size());
   std::ranges::transform(patches, ids.begin(), &Patch::id);
-  patch_ends(service, kind, patches, api::who_asks(call.request),
+  patch_ends(service, kind, patches, api::Asker(call.request),
              [ids = std::move(ids), reply](const std::vector<PatchOutcome>& outcomes) {
                api::JsonText text;
                text.open('[');

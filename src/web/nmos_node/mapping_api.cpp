@@ -138,11 +138,11 @@ void post_activation(Service& service, const Call& call, const web::Reply& reply
     body[record.salvo_id()] = {{"activation", activation_json(record)}, {"action", action}};
     reply(web::Ready{nmos::json_response(body, outcome.code)});
   };
-  activate_map(service, std::move(change), api::who_asks(call.request), answer);
+  activate_map(service, std::move(change), api::Asker(call.request), answer);
 }
 
 void delete_activation(Service& service, const Call& call, const web::Reply& reply) {
-  cancel_map(service, call.arguments.at("id"), api::who_asks(call.request),
+  cancel_map(service, call.arguments.at("id"), api::Asker(call.request),
              [reply](const PatchOutcome& outcome) {
                reply(web::Ready{outcome.code >= 400 ? nmos::error_response(outcome.code, outcome.error)
                                                     : web::Response{204}});

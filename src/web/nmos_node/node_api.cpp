@@ -50,7 +50,7 @@ void put_target(Service& service, const Call& call, const web::Reply& reply) {
     throw BadRequest("a target is a sender, or an empty object");
 
   const auto connect = [&service, &receiver, body, reply,
-                        who = api::who_asks(call.request)](json::object patch) {
+                        who = api::Asker(call.request)](json::object patch) {
     patch["master_enable"] = !body.get_object().empty();
     patch["sender_id"] = body.get_object().empty() ? json::value() : body.at("id");
     patch["activation"].emplace_object()["mode"] = kImmediate;

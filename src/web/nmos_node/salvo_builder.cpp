@@ -5,8 +5,8 @@
 
 namespace fabric::nmos_node {
 
-SalvoBuilder::SalvoBuilder(Service& service, std::string who)
-    : order{{.id = routing::fresh_id("nmos"), .who = std::move(who)}},
+SalvoBuilder::SalvoBuilder(Service& service, const api::Asker& who)
+    : order{who.sign({.id = routing::fresh_id("nmos")})},
       mirror_(service.mirror()),
       plant_(service.plant()),
       node_(service.mirror().node()) {}

@@ -1,6 +1,7 @@
 // Puts activations together as one salvo.
 #pragma once
 
+#include "web/api/salvo_json.h"
 #include "web/nmos_node/service.h"
 #include "web/nmos_node/spares.h"
 
@@ -8,7 +9,7 @@ namespace fabric::nmos_node {
 
 class SalvoBuilder {
  public:
-  SalvoBuilder(Service& service, std::string who);
+  SalvoBuilder(Service& service, const api::Asker& who);
 
   // Returns the index of a receiver's route.
   std::size_t add(const End& end, pb::Connection connection, const Choice& choice);

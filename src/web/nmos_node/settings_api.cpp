@@ -168,13 +168,14 @@ class SettingsApi {
 
   void write(const Call& call, std::vector<SettingChange> changes, const web::Reply& reply,
              json::object body) const {
-    SalvoRequest request{.id = routing::fresh_id("setting"),
-                         .who = api::who_asks(call.request),
-                         .settings = std::move(changes)};
+    SalvoRequest request =
+        api::Asker(call.request).sign({.id = routing::fresh_id("setting"), .settings = std::move(changes)});
     const auto on_result = [reply, body = std::move(body)](const std::shared_ptr<const SalvoResult>& result) {
       if (result->outcome != Outcome::accepted)
-        return reply(web::Ready{
-            http::error_response(result->outcome == Outcome::unknown ? 504 : 503, result->reason)});
+        return reply(web::Ready{http::error_response(result->outcome == Outcome::unknown ? 504
+                                                     : is_forbidden(*result)             ? 403
+                                                                                         : 503,
+                                                     result->reason)});
       json::object answer = body;
       answer["frame"] = result->frame.value;
       reply(web::Ready{json_reply(answer)});

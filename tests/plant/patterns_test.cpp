@@ -1,4 +1,4 @@
-#include "web/api/patterns.h"
+#include "plant/patterns.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 
 #include "web/api/names.h"
 
-namespace fabric::api {
+namespace fabric {
 namespace {
 
 TEST(Patterns, EveryNameThatMatchesIsACandidate) {
@@ -32,4 +32,4 @@ TEST(Patterns, EveryNameThatMatchesIsACandidate) {
 }
 
 }  // namespace
-}  // namespace fabric::api
+}  // namespace fabric

@@ -1,4 +1,4 @@
-#include "web/api/patterns.h"
+#include "plant/patterns.h"
 
 #include <fnmatch.h>
 
@@ -7,7 +7,7 @@
 
 #include "plant/text.h"
 
-namespace fabric::api {
+namespace fabric {
 namespace {
 
 // In UTF-8, so that ? and [] each stand for a whole letter.
@@ -44,4 +44,4 @@ bool matches_any(const Patterns& patterns, const std::string& text) {
   });
 }
 
-}  // namespace fabric::api
+}  // namespace fabric
