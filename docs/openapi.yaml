@@ -40,6 +40,7 @@ paths:
       responses: &change
         "200": {$ref: "#/components/responses/Salvo", description: "A resend, a dry run, or a rejected salvo"}
         "201": {$ref: "#/components/responses/Salvo", description: Accepted and durable}
+        "403": {$ref: "#/components/responses/SalvoOrError", description: "Beyond the rank or the limits of whoever asks"}
         "409": {$ref: "#/components/responses/Salvo", description: The id is on record with other contents}
         "503": {$ref: "#/components/responses/SalvoOrError", description: This sending was rejected; try again}
         "504": {$ref: "#/components/responses/SalvoOrError", description: Unknown; look it up or resend it}
@@ -68,6 +69,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/from"}]
       responses:
         "200": {$ref: "#/components/responses/Salvo", description: "Cancelled. A route whose node is cut off is unconfirmed"}
+        "403": {$ref: "#/components/responses/SalvoOrError", description: "Beyond the rank or the limits of whoever asks"}
         "404": {$ref: "#/components/responses/Salvo", description: Not on record}
         "409": {$ref: "#/components/responses/Salvo", description: "Too late. Each route says whether it stands, or cut and is put back"}
         "503": {$ref: "#/components/responses/SalvoOrError"}
@@ -387,6 +389,60 @@ paths:
       summary: Fire, schedule or check a saved salvo
       parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FireRequest"}}}}
+      responses: *change
+  /api/v1/me:
+    get:
+      operationId: whoAmI
+      summary: Whom the plant takes the caller for, and their limits
+      responses:
+        "200":
+          description: With a shared token, the rights of its rank
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Rights"
+                required: [own_token]
+                properties:
+                  own_token: {type: boolean}
+                  may_take: {type: array, items: {type: string}, description: "The sources, if there is a limit"}
+                  may_switch: {type: array, items: {type: string}, description: "The destinations, if there is a limit"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/users:
+    get:
+      operationId: listUsers
+      summary: The named people and panels
+      responses:
+        "200":
+          description: In the order of their enrolment
+          headers: *read
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/User"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/users/{name}:
+    parameters: [{name: name, in: path, required: true, description: "Up to 64 bytes, with no space", schema: {type: string}}]
+    put:
+      operationId: enrol
+      summary: Add a user, or change one. What is left out stays as it is
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                id: {type: string}
+                token_sha256: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A new user needs this or a panel}
+                panel: {type: string, description: An IPv4 address or network}
+                rank: &rank {enum: [viewer, operator, admin]}
+                sources: &patterns {type: array, minItems: 1, maxItems: 64, items: {type: string}, description: "Shell patterns; * is all"}
+                destinations: *patterns
+                may_override: {type: boolean}
+                expires: {$ref: "#/components/schemas/Time", description: Null is never}
+      responses: *change
+    delete:
+      operationId: revoke
+      summary: End a user's access, and cancel their scheduled salvos
+      parameters: [{name: id, in: query, description: As a salvo's, schema: {type: string}}]
       responses: *change
   /api/v1/undo:
     post:
@@ -767,6 +823,7 @@ components:
         time: {type: string}
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
+        users: {type: array, items: {$ref: "#/components/schemas/User"}}
         panel_numbers:
           type: object
           description: Names, in the order of their numbers
@@ -783,6 +840,25 @@ components:
               key: {type: string}
               since: {$ref: "#/components/schemas/Time"}
               value: {type: string, description: "As the node stores it, in hexadecimal"}
+    Rights:
+      type: object
+      required: [name, rank, sources, destinations, may_override, expires]
+      properties:
+        name: {type: string}
+        rank: *rank
+        sources: *patterns
+        destinations: *patterns
+        may_override: {type: boolean}
+        expires: {$ref: "#/components/schemas/Time"}
+    User:
+      $ref: "#/components/schemas/Rights"
+      required: [status, who, time]
+      properties:
+        status: {enum: [active, expired, revoked]}
+        panel: {type: string}
+        token_sha256: {type: string, description: Only in a backup}
+        who: {type: string, description: Who last changed it}
+        time: {$ref: "#/components/schemas/Time"}
     Role: {enum: [registry, router, node]}
     Time: {type: [string, "null"], pattern: "^[0-9]+:[0-9]+$", description: "TAI, as SECONDS:NANOSECONDS"}
     Levels:
@@ -848,7 +924,7 @@ components:
         settling: {const: true, description: The only objection is a cut that has yet to be reported}
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
-        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge]}
+        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge, enrol, revoke]}
         subject: {type: string, description: "A saved salvo's name, or the id undone"}
         refusal: {enum: [invalid, id_reused, too_late, unavailable]}
         reason: {type: string}

@@ -79,7 +79,7 @@ void run_replica(const Setting& setting, ProcessId self) {
       web.context(),
       {.port = runtime::PortLayout(plant, setting.base_port).http_port(self),
        .tls = security::web_server_tls(setting.credentials)},
-      launch::with_tokens(setting.credentials,
+      launch::with_tokens(setting.credentials, replica.registry.users(),
                           api::make_handler(api::replica_routes(view, replica.registry), plant)));
   runtime::run_in_real_time(runtime::Urgency::media);
   loop.run(replica);

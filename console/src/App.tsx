@@ -6,6 +6,7 @@ import { Boundary } from "./parts/Boundary";
 import { Dialog } from "./parts/Dialog";
 import { Banners, Counts, HouseClock, Registry, StandingNotice } from "./parts/Header";
 import { useKeys, useSession } from "./parts/hooks";
+import { Identity } from "./parts/Identity";
 import { Veil } from "./parts/Veil";
 import { AsRun } from "./views/AsRun";
 import { Clocks } from "./views/Clocks";
@@ -60,7 +61,7 @@ function Help({ close }: { close: () => void }): React.JSX.Element {
 }
 
 export function App(): React.JSX.Element {
-  const { plant, rows, thirdParties, network, notices, replicas, catalog } = useSession();
+  const { plant, rows, thirdParties, network, notices, catalog } = useSession();
   const [helping, setHelping] = useState(false);
   const shown = NAMES.find((name) => location.hash === `#${name}`) ?? "panel";
   const View = VIEWS[shown];
@@ -108,16 +109,7 @@ export function App(): React.JSX.Element {
         <p className="notice" role="status" title={notices.passing}>
           {notices.passing}
         </p>
-        <input
-          aria-label="Your name"
-          placeholder="Your name"
-          title={`On record as ${replicas.operator.name}`}
-          value={replicas.operator.typed}
-          onChange={(event) => {
-            replicas.operator.typed = event.target.value;
-            changed();
-          }}
-        />
+        <Identity />
         <button onClick={() => setHelping(true)}>
           Keys <kbd>?</kbd>
         </button>

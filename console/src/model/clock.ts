@@ -12,7 +12,7 @@ export class WallClock {
   private readonly format?: Intl.DateTimeFormat;
 
   constructor(
-    zone: string,
+    private readonly zone: string,
     private readonly taiOffset: number, // seconds by which plant time is ahead of UTC
     private readonly rate: Rate,
   ) {
@@ -33,6 +33,12 @@ export class WallClock {
     const nudged = time + ROUNDING_MS;
     const second = this.format.format(Math.floor(nudged / 1e3 - this.taiOffset) * 1e3);
     return `${second}:${joinDigits([frameAt(nudged % 1e3, this.rate)])}`;
+  }
+
+  dateAndTime(time: number): string {
+    if (!this.format) return NO_TIME;
+    const style = { timeZone: this.zone, dateStyle: "medium", timeStyle: "short" } as const;
+    return new Date(time - this.taiOffset * 1e3).toLocaleString("en-GB", style);
   }
 
   ofFrame(frame: number): string {

@@ -1,4 +1,5 @@
 // Who this page says that it is. The name goes on record, owns locks, and says whose salvo Undo means.
+import { isAmong, type Me } from "./users";
 
 const MOST_BYTES = 64; // that the API takes
 
@@ -11,6 +12,7 @@ function guestName(): string {
 }
 
 export class Operator {
+  me?: Me; // if the page has a person's own token, whose name then counts in place of any that is typed
   readonly guest = guestName();
   // Read once, so that typing a name in another window does not change this one's.
   private given = localStorage.getItem("operator") ?? "";
@@ -26,7 +28,15 @@ export class Operator {
   }
 
   get name(): string {
-    return this.given.trim() || this.guest;
+    return this.me?.name ?? (this.given.trim() || this.guest);
+  }
+
+  mayTake(source: string): boolean {
+    return isAmong(this.me?.may_take, source);
+  }
+
+  maySwitch(destination: string): boolean {
+    return isAmong(this.me?.may_switch, destination);
   }
 
   /** A browser sends each character of a header as one byte, and the API reads the bytes as UTF-8. */

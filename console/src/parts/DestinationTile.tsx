@@ -1,21 +1,28 @@
 import { lostProtection } from "../model/alarms";
 import { routeText, type Destination } from "../model/plant";
 import { describeRoute } from "../model/preset";
-import { useSession } from "./hooks";
+import { classes, useSession } from "./hooks";
 import { lockText, Padlock } from "./Locks";
 import { Shape } from "./Shape";
 
 export function DestinationTile({ destination }: { destination: Destination }): React.JSX.Element {
-  const { plant, rows, preset, records } = useSession();
+  const { plant, rows, preset, records, replicas } = useSession();
+  const barred = !replicas.operator.maySwitch(destination.name) && "You may not switch this.";
   const row = rows[destination.id];
   const lock = records.lock(destination.name);
   const next = preset.routes.get(destination.name);
   const route = row ? routeText(plant, destination, row.active) : "";
   return (
     <div
-      className="tile"
+      className={classes("tile", barred && "forbidden")}
       data-name={destination.name}
-      title={[...new Set([destination.name, destination.label]), route, row?.reason, lock && lockText(lock)]
+      title={[
+        ...new Set([destination.name, destination.label]),
+        route,
+        row?.reason,
+        lock && lockText(lock),
+        barred,
+      ]
         .filter(Boolean)
         .join("\n")}
     >

@@ -118,12 +118,14 @@ function Levels(): React.JSX.Element {
 }
 
 function SourceTile({ source, playing }: { source: Source; playing: boolean }): React.JSX.Element {
-  const presence = useSession().feed.snapshot?.presence(source.id) ?? "unknown";
+  const { feed, replicas } = useSession();
+  const barred = !replicas.operator.mayTake(source.name);
+  const presence = feed.snapshot?.presence(source.id) ?? "unknown";
   return (
     <div
-      className={classes("tile", playing && "playing")}
+      className={classes("tile", playing && "playing", barred && "forbidden")}
       data-name={source.name}
-      title={`${source.name}\n${source.label}`}
+      title={`${source.name}\n${source.label}${barred ? "\nYou may not take this." : ""}`}
     >
       <div>
         <Shape status={PRESENCE_SHAPES[presence]} />

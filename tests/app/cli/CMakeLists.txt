@@ -52,6 +52,10 @@ set_tests_properties(cli.Restarting PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:
 add_test(NAME cli.Status COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/status.py)
 set_tests_properties(cli.Status PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
+add_test(NAME cli.Users COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/users.py)
+set_tests_properties(cli.Users PROPERTIES TIMEOUT 300
+  ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/panels")
+
 add_test(NAME cli.Monitoring COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/monitoring.py)
 set_tests_properties(cli.Monitoring PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 

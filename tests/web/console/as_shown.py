@@ -229,7 +229,7 @@ class Map(WithConsole):
         self.page.see(".process.node:has(.marked)", "all its links are down")
 
 
-class Revoked(WithConsole):
+class WithCredentials(WithConsole):
     secrets: Path
 
     @classmethod
@@ -240,12 +240,14 @@ class Revoked(WithConsole):
         subprocess.run([FABRIC, "credentials", PLANT_FILE, cls.secrets], check=True, capture_output=True)
         return RunningPlant(PLANT_FILE, options=["--credentials", str(cls.secrets)])
 
-    def sign_in(self) -> None:
+    def sign_in(self, token: str = "") -> None:
         self.page.see("dialog[open]", "tokens")
         self.page.click("dialog input")
-        self.page.type((self.secrets / "operator.token").read_text().strip() + Keys.ENTER)
+        self.page.type((token or (self.secrets / "operator.token").read_text().strip()) + Keys.ENTER)
         self.page.see(".counts", "5 live")
 
+
+class Revoked(WithCredentials):
     def test_a_revoked_token_is_asked_for_again_and_the_preset_kept(self) -> None:
         self.page.driver.get(self.plant.url)
         self.sign_in()

@@ -6,7 +6,7 @@
 
 #include "web/api/names.h"
 
-namespace fabric {
+namespace fabric::api {
 namespace {
 
 TEST(Patterns, EveryNameThatMatchesIsACandidate) {
@@ -32,4 +32,4 @@ TEST(Patterns, EveryNameThatMatchesIsACandidate) {
 }
 
 }  // namespace
-}  // namespace fabric
+}  // namespace fabric::api

@@ -1,0 +1,45 @@
+# People have names and limits
+
+**The problem.** A trial as a buyer found that the three tokens were shared and `From` was never checked. So a freelancer with the operator's token overrode the director's lock, under any name.
+
+## Where users are kept
+
+| Option | For | Against |
+|---|---|---|
+| A file in the credentials' folder, like the shared tokens | No change to the log | It must be copied to each host, so a revocation is neither at once nor in a backup |
+| Signed tokens that carry their limits | Nothing to send to nodes | Revoking needs a replicated list all the same, and limits cannot change without a new token |
+| **Hashes in the log, copied to each process in its grants** | One order for revocations and takes. A node holds no secret. | The whole list goes to every process at each change, so it is capped at 512 KiB |
+
+These were weighed by reasoning, and only the last was built. A report carries the version that its process has, so a plant with no users sends no more bytes than before.
+The client makes the token and sends its hash. So a resend is the same request, a lost answer loses nothing, and no secret is ever in the log.
+
+## Where limits are judged
+
+The first idea was `routing::Requests`, through which every protocol passes. That is the wrong place: an undo has no routes until the leader resolves it, and a node's copy of the list may be old.
+So a request carries only its `Caller`, and the leader calls `within_rights` (`registry/planning/rights.cpp`). The web server's check says who it is, and decides only reads. Three things are judged elsewhere:
+
+- The first replica applies the same function, only so that it hints no route that will be refused.
+- A cancel's entry names only an id, and the ledger, the recorder and the publisher all act on it. So the first replica judges it after a confirmed read, which costs a named user's cancel one round trip.
+- IS-05's staged values never reach the registry, so the node checks the destination too.
+
+## Ways round a limit that reading the code found
+
+| Way | Rule |
+|---|---|
+| A lock on one's own monitor cancels the whole of an all-or-nothing cue that includes the programme | The lock is refused. It waits for such a cue's entry if that is on its way. |
+| Editing a saved salvo that the director will fire | A save's routes are judged, and a limited user changes only their own |
+| Staging a receiver that another controller then activates | Staging is judged |
+| Delaying a source, or disabling its sender, that one may only watch | It needs every destination |
+| Relabelling a third party's receiver to fit a pattern | A limited user cannot register |
+| A cue that fires after a revocation or expiry | The leader cancels it, and each new leader looks again |
+| Revoking a panel would leave its address unlisted, and so unlimited | Its record stays |
+| Restoring an old backup | The later record of each name holds |
+| Renewing a token and forgetting the patterns | What is left out stays |
+| A stolen node enrols its thief over its control connection | Only a replica may pass on an admin's request |
+
+A shared token that claims a user's name is recorded as unproven, and not refused. The command line sends `$USER`, so a refusal would lock an administrator out of `admin.token` the moment that they enrolled themselves.
+
+## What is left
+
+A forced recovery that loses the log's end can lose a revocation, though nodes may hold the later list. Taking it from their holdings would close that.
+A process with the plant's certificate can still send a take with no caller, and so with no limits.
