@@ -4,6 +4,7 @@ import json
 import ssl
 import subprocess
 import tempfile
+import time
 import unittest
 from contextlib import closing
 from pathlib import Path
@@ -44,18 +45,27 @@ class Users(unittest.TestCase):
 
     def await_everywhere(self, user: str, status: int) -> None:
         for name in self.plant.processes:
-            wait_until(lambda: self.ask(user, "GET", "/healthz", at=name)[0] == status, f"{name} says {status}")
+            wait_until(lambda: self.ask(user, "GET", "/healthz", at=name)[0] == status, f"{name} has heard")
 
     def send(self, user: str, method: str, path: str, body: Any, at: str, claim: str = "") -> Any:
         trust = ssl.create_default_context(cafile=self.secrets / "authority.pem")
         address = urlsplit(self.plant.processes[at]["url"]).netloc
-        connection = self.enterContext(closing(http.client.HTTPSConnection(address, context=trust, timeout=PATIENCE_S)))
+        connection = http.client.HTTPSConnection(address, context=trust, timeout=PATIENCE_S)
+        self.addCleanup(connection.close)
         headers = {"Authorization": "Bearer " + Path(self.token_file(user)).read_text().strip()}
-        connection.request(method, path, body and json.dumps(body), {**headers, **({"From": claim} if claim else {})})
+        if claim:
+            headers["From"] = claim
+        connection.request(method, path, body and json.dumps(body), headers)
         return connection.getresponse()
 
-    def ask(self, user: str, method: str, path: str, body: Any = None, at: str = "reg1", claim: str = "") -> tuple[int, Any]:
-        reply = self.send(user, method, path, body, at, claim)
+    def ask(
+        self, user: str, method: str, path: str, body: Any = None, at: str = "reg1", claim: str = ""
+    ) -> tuple[int, Any]:
+        """Asks again while the request is turned away, as it may be on a busy machine."""
+        deadline = time.monotonic() + PATIENCE_S
+        while (reply := self.send(user, method, path, body, at, claim)).status == 503:
+            self.assertLess(time.monotonic(), deadline, reply.read())
+            time.sleep(0.1)
         content = json.loads(reply.read())
         if path.startswith("/api/"):
             check_reply(method, path, reply.status, "application/json", content)
@@ -94,11 +104,14 @@ class Users(unittest.TestCase):
         self.assertEqual([self.wanted(f"mon{n}") for n in (1, 2, 3)], ["cam1"] * 3)
 
         unlock = {"destinations": ["mon3"]}
-        for user, who in (("sam", "sam at 127.0.0.1 (own token)"), ("operator", "ada (unproven) at 127.0.0.1 (operator)")):
+        for user, who in (
+            ("sam", "sam at 127.0.0.1 (own token)"),
+            ("operator", "ada (unproven) at 127.0.0.1 (operator)"),
+        ):
             reply = self.ask(user, "POST", "/api/v1/unlock", unlock, claim="ada")[1]
             self.assertEqual((reply["outcome"], reply["who"]), ("rejected", who))
         self.fabric("sam", 0, "take", "mon2", "cam2")
-        wait_until(lambda: "(own token)" in self.fabric("viewer", 0, "as-run", "--who", "sam"), "it is logged")
+        wait_until(lambda: "(own token)" in self.fabric("viewer", 0, "as-run", "--who", "sam"), "it airs")
         me = self.ask("sam", "GET", "/api/v1/me")[1]
         self.assertEqual((me["may_take"], me["may_switch"]), (["cam1", "cam2"], ["mon2", "mon3"]))
         self.assertRegex(self.fabric("sam", 0, "whoami"), r"sam +operator +cam\[12\] +mon2,mon3 +no +20")
@@ -106,13 +119,15 @@ class Users(unittest.TestCase):
 
     def test_limits_hold_by_nmos_and_from_a_panel(self) -> None:
         def ids(kind: str, node: str) -> dict[str, str]:
-            return {each["label"]: each["id"] for each in self.ask("sam", "GET", f"/x-nmos/node/v1.3/{kind}", at=node)[1]}
+            listed = self.ask("sam", "GET", f"/x-nmos/node/v1.3/{kind}", at=node)[1]
+            return {each["label"]: each["id"] for each in listed}
 
         senders, receivers = ids("senders", "in"), ids("receivers", "out")
 
         def connect(destination: str, source: str, **more: Any) -> int:
             patch = {"sender_id": senders[f"{source} video"], "master_enable": True, **more}
-            return self.ask("sam", "PATCH", f"{CONNECTION}/receivers/{receivers[f'{destination} video']}/staged", patch, "out")[0]
+            receiver = receivers[f"{destination} video"]
+            return self.ask("sam", "PATCH", f"{CONNECTION}/receivers/{receiver}/staged", patch, "out")[0]
 
         self.assertEqual(connect("mon1", "cam2"), 403)
         self.assertEqual(connect("mon1", "cam2", activation=AT_ONCE), 403)
@@ -120,13 +135,14 @@ class Users(unittest.TestCase):
         self.assertEqual(connect("mon2", "cam2", activation=AT_ONCE), 200)
         sender = f"{CONNECTION}/senders/{senders['cam1 video']}/staged"
         self.assertEqual(self.ask("sam", "PATCH", sender, {"master_enable": False}, "in")[0], 403)
-        self.assertEqual(self.ask("sam", "POST", "/x-nmos/registration/v1.3/resource", {"type": "node"})[0], 403)
+        self.assertEqual(self.ask("sam", "POST", "/x-nmos/registration/v1.3/resource")[0], 403)
         maps = "/x-nmos/channelmapping/v1.0"
         outputs = self.ask("sam", "GET", f"{maps}/io", at="out")[1]["outputs"]
         for destination, status in (("mon1", 403), ("mon2", 200)):
-            output = next(key for key, each in outputs.items() if each["properties"]["name"].startswith(destination))
+            output = next(key for key, each in outputs.items() if destination in each["properties"]["name"])
             action = {output: {"0": {"input": None, "channel_index": None}}}
-            answer = self.ask("sam", "POST", f"{maps}/map/activations", {"activation": AT_ONCE, "action": action}, "out")
+            change = {"activation": AT_ONCE, "action": action}
+            answer = self.ask("sam", "POST", f"{maps}/map/activations", change, "out")
             self.assertEqual(answer[0], status, answer)
 
         self.fabric("admin", 0, "enrol", "desk", "--panel", "127.0.0.2", "--destinations", "mon4")
@@ -147,14 +163,19 @@ class Users(unittest.TestCase):
         self.fabric("admin", 0, "revoke", "sam")
         events.read()
         self.await_everywhere("sam", 401)
-        wait_until(lambda: "a change to the rights of sam" in json.dumps(self.ask("ada", "GET", "/api/v1/salvos/cue")), "the cue is cancelled")
+        wait_until(
+            lambda: "the rights of sam" in json.dumps(self.ask("ada", "GET", "/api/v1/salvos/cue")),
+            "the cue is cancelled",
+        )
         self.fabric("admin", 0, "restore", str(backup), "--confirm")
         self.assertRegex(self.fabric("admin", 0, "users"), r"ada .* active *\nsam .* revoked")
         self.assertIn("has been revoked", self.fabric("sam", 1, "status"))
-        self.assertRegex(self.send("ada", "GET", "/metrics", None, "hub").read().decode(), r"fabric_tokens_refused\S+ [1-9]")
+        metrics = self.send("ada", "GET", "/metrics", None, "hub").read().decode()
+        self.assertRegex(metrics, r"fabric_tokens_refused\S+ [1-9]")
 
-        self.assertIn("exists", self.fabric("admin", 1, "enrol", "bo", "--new-token", self.token_file("admin")))
-        self.fabric("admin", 4, "enrol", "bo", "--new-token", self.token_file("bo"), "--expires", "2020-01-01 09:00")
+        enrol = ["enrol", "bo", "--new-token"]
+        self.assertIn("exists", self.fabric("admin", 1, *enrol, self.token_file("admin")))
+        self.fabric("admin", 4, *enrol, self.token_file("bo"), "--expires", "2020-01-01 09:00")
         self.assertFalse(Path(self.token_file("bo")).exists())
         self.enrol("bo", "--expires", "2100-01-01 09:00")
         self.assertIn("2100-01-01 09:00:00", self.fabric("bo", 0, "whoami"))

@@ -18,7 +18,8 @@ class NamedUsers(as_shown.WithCredentials):
         self.sign_in_afresh(admin)
         self.page.click("footer button", "Users")
         self.page.click("dialog button", "Enrol a person")
-        for label, text in (("Name", "sam"), ("Sources", "cam1, cam2"), ("Destinations", "mon2"), ("Hours", "8")):
+        typed = {"Name": "sam", "Sources": "cam1, cam2", "Destinations": "mon2", "Hours": "8"}
+        for label, text in typed.items():
             self.page.click(f'dialog [aria-label="{label}"]')
             self.page.type(text)
         self.page.type(Keys.ENTER)
