@@ -8,6 +8,7 @@ foreach(source ${sources})
   cmake_path(GET source STEM name)
   file(STRINGS ${source} libraries REGEX "^#include \"[a-z_/]+/")
   list(TRANSFORM libraries REPLACE /core/ /)  # such a folder's library is named after its parent
+  list(TRANSFORM libraries REPLACE /state/ /)  # and this one is linked by that
   list(TRANSFORM libraries REPLACE "^#include \"([a-z_]+/)*([a-z_]+)/.*" "fabric_\\2")
   list(REMOVE_ITEM libraries fabric_fuzz)  # headers here have none
   if(FABRIC_SANITIZE MATCHES fuzzer)

@@ -96,7 +96,7 @@ class Users(unittest.TestCase):
             ("DELETE", "/salvos/cue", None, "reg3"),
             ("DELETE", "/salvos/cue", None, "out"),
             ("POST", "/acknowledge", {"destinations": ["mon1"]}, "reg1"),
-            ("PUT", "/sources/cam1/audio-delay", {"samples": 48}, "reg1"),
+            ("PUT", "/sources/cam1/audio-delay", {"delay": "1ms"}, "reg1"),
             ("PUT", "/admin/users/sam", {"destinations": ["*"]}, "reg1"),
         ):
             status, content = self.ask("sam", method, "/api/v1" + path, body, at)
@@ -177,9 +177,9 @@ class Users(unittest.TestCase):
         self.assertIn("exists", self.fabric("admin", 1, *enrol, self.token_file("admin")))
         self.fabric("admin", 4, *enrol, self.token_file("bo"), "--expires", "2020-01-01 09:00")
         self.assertFalse(Path(self.token_file("bo")).exists())
-        self.enrol("bo", "--expires", "2100-01-01 09:00")
-        self.assertIn("2100-01-01 09:00:00", self.fabric("bo", 0, "whoami"))
-        self.assertEqual(self.ask("admin", "GET", "/api/v1/admin/users")[1][2]["expires"], "4102444837:0")
+        self.enrol("bo", "--expires", "2050-01-01 09:00")
+        self.assertIn("2050-01-01 09:00:00", self.fabric("bo", 0, "whoami"))
+        self.assertEqual(self.ask("admin", "GET", "/api/v1/admin/users")[1][2]["expires"], "2524608037:0")
 
 
 if __name__ == "__main__":
