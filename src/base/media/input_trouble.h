@@ -22,6 +22,7 @@ enum class InputFault : std::uint8_t {
   filtered,           // the IPv4 address that its packets come from, which no leg states
   unrelated,          // to its picture, but by arrival, which its source does not accept
   stranger,           // likewise, which the registry does not show to be its registered sender
+  other_sender,       // likewise, which has played under another sender_id or is not where this one's was
   early,              // by how many milliseconds
   late,               // how many milliseconds of input buffer it needed
   lossy,              // every leg loses packets

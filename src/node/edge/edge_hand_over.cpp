@@ -278,42 +278,38 @@ void Inputs::write_hand_over(PlantTime now, pb::HandOverState& out) const {
       pairing.set_shielded(foreign.pairing->shielded);
       pairing.set_leader_too(foreign.pairing->leader_too);
     }
-    const auto write = [](const Identity& sender, pb::InputHandOver::Sender& to) {
-      to.set_ssrc(sender.ssrc);
-      to.set_peer(sender.peer);
-    };
-    for (const auto& [leg, heard] : foreign.own) {
-      write(heard.sender, (*input.mutable_own())[leg]);
-      pb::InputHandOver::Past& past = (*input.mutable_pasts())[leg];
-      past.set_took_over(!heard.is_first);
-      past.set_is_distinct(heard.is_distinct);
-    }
-    for (const Identity& sender : foreign.anothers) write(sender, *input.add_anothers());
     foreign.stream->write_hand_over(now, input);
+  }
+  for (const auto& [sender, played] : port_senders_) {
+    pb::PortSenderHandOver& to = *out.add_port_senders();
+    to.set_port(sender.port);
+    to.set_payload_type(sender.payload_type);
+    to.set_host(sender.host);
+    to.set_ssrc(sender.ssrc);
+    to.set_id(played.id);
+    to.set_number(played.number);
   }
 }
 
 std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& old) {
+  PortSenders senders;
+  for (const pb::PortSenderHandOver& each : old.port_senders()) {
+    senders[{static_cast<std::uint16_t>(each.port()), static_cast<std::uint16_t>(each.payload_type()),
+             each.host(), each.ssrc()}] = {each.id(), each.number()};
+  }
+  const bool differs = std::exchange(port_senders_, senders) != senders;
+  has_new_stranger_ = has_new_stranger_ || differs;
   std::optional<FlowId> misplaced;
   for (const pb::InputHandOver& input : old.inputs()) {
     const auto found = flows_.find(input.flow());
     if (found == flows_.end()) continue;
     Foreign& foreign = found->second;
-    const Admissions guessed = admissions(input.flow());
-    foreign.forget_senders();
-    for (const auto& [leg, sender] : input.own()) {
-      Heard& own = foreign.own[leg] = {{sender.ssrc(), sender.peer()}, now};
-      const auto past = input.pasts().find(leg);
-      if (past == input.pasts().end()) continue;
-      own.is_first = !past->second.took_over();
-      own.is_distinct = past->second.is_distinct();
-    }
-    for (const auto& sender : input.anothers()) foreign.anothers.push_back({sender.ssrc(), sender.peer()});
-    if (admissions(input.flow()) != guessed) has_new_stranger_ = true;
     if (const auto& pairing = input.pairing(); input.has_pairing() && flows_.contains(pairing.leader()))
       pair(input.flow(), pairing.leader(), pairing.shielded(), pairing.leader_too());
     foreign.source->inherit(now, *foreign.stream, input);
     if (!foreign.stream->inherit(now, input)) misplaced = input.flow();
+    if (differs) foreign.followed = {};
+    if (foreign.sender_id != 0 && !foreign.stream->sender_check) record_senders(now, foreign);
     if (foreign.pairing) foreign.stream->set_cohort(now, Cohort::unpack(input.cohort()));
   }
   for (auto& [id, source] : sources_) source.name_cohorts(now);

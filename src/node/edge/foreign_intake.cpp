@@ -185,7 +185,8 @@ bool ForeignStream::start(Piece piece, std::size_t leg) {
   running_ = store(piece, leg);
   if (!running_) return false;
   ++counts_.starts;
-  for (const InputFault past : {InputFault::wrong_type, InputFault::unreadable, InputFault::filtered})
+  for (const InputFault past :
+       {InputFault::wrong_type, InputFault::unreadable, InputFault::filtered, InputFault::other_sender})
     troubles_.forget(past);
   return true;
 }

@@ -66,9 +66,9 @@ InputTrouble ForeignStream::trouble(PlantTime now) const {
 }
 
 // While the stream plays, what a filter drops is only another sender.
-void ForeignStream::note_filtered(PlantTime now, std::uint32_t host) {
-  ++counts_.filtered;
-  if (!active(now)) troubles_.note(now, InputFault::filtered, boost::endian::big_to_native(host));
+void ForeignStream::note_refused(PlantTime now, InputFault why, std::uint32_t host) {
+  ++(why == InputFault::filtered ? counts_.filtered : counts_.stray);
+  if (!active(now)) troubles_.note(now, why, boost::endian::big_to_native(host));
 }
 
 PlantTime ForeignStream::stamped_origin() const {

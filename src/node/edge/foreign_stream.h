@@ -119,7 +119,8 @@ class ForeignStream final : public Input {
   void confirm_step() { steps_.confirm_step(); }
   Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
 
-  void note_filtered(PlantTime now, std::uint32_t host);  // a packet from a sender that no leg states
+  const Leg& leg(std::size_t index) const { return legs_.leg(index); }
+  void note_refused(PlantTime now, InputFault why, std::uint32_t host);  // a packet that is not its sender's
 
   // For a hand-over. The second returns whether it had the old process's place already.
   void write_hand_over(PlantTime now, pb::InputHandOver& out) const;

@@ -6,6 +6,7 @@
 #include <system_error>
 #include <utility>
 
+#include "control/digest.h"
 #include "node/edge/cohorts.h"
 #include "node/edge/packetizer.h"
 #include "node/edge/times.h"
@@ -15,14 +16,6 @@
 
 namespace fabric::edge {
 namespace {
-
-constexpr Nanos kSenderGone = 200ms;
-constexpr Nanos kLongestOverlap = 20ms;  // of the old source port and the new, when a sender changes it
-constexpr int kMostReordered = 64;       // packets, at such a change
-constexpr int kMostLate = 2;
-constexpr int kMostLost = 1024;
-constexpr Nanos kLongestStray = 500ms;
-constexpr std::size_t kMostAnothers = 16;
 
 Binding stated_binding(const Plant& plant, const Flow& flow) {
   Binding binding;
@@ -152,40 +145,31 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   foreign.stream->leave();
   if (auto& check = foreign.stream->sender_check; check && !foreign.binding.empty()) check->start_again();
   open(foreign, foreign.stream->flow(), binding);
-  if (binding.empty()) return;
-  for (std::uint8_t leg = 0; const Admission& each : std::exchange(foreign.recalled, {})) {
-    if (each.stream == foreign.tag && each.sender != Identity{})
-      foreign.own[leg] = {.sender = each.sender, .last = {}, .is_awaited = true};
-    ++leg;
+  if (foreign.sender_id != 0) return;
+  for (const LegAddress& leg : binding) {
+    const auto is_there = [&](const auto& each) {
+      return each.first.port == leg.port.port && each.first.payload_type == leg.payload_type;
+    };
+    if (!is_multicast(leg.port.address) && std::erase_if(port_senders_, is_there) != 0)
+      has_new_stranger_ = true;
   }
 }
 
-void Inputs::name_sender(FlowId flow, const std::string& id, const std::string& description) {
-  Foreign& foreign = flows_.at(flow);
-  foreign.description = description;
-  if (std::exchange(foreign.sender_id, id) != id) foreign.forget_senders();
+void Inputs::name_sender(FlowId flow, const std::string& id) {
+  flows_.at(flow).sender_id = id.empty() ? 0 : digest(id);
 }
 
 void Inputs::set_stream(FlowId flow, StreamTag stream, bool doubted) {
-  flows_.at(flow).tag = stream;
   if (auto& check = flows_.at(flow).stream->sender_check) check->set_stream(stream, doubted);
 }
 
 Admissions Inputs::admissions(FlowId flow) const {
-  const Foreign& foreign = flows_.at(flow);
-  if (const auto& check = foreign.stream->sender_check) return check->admissions();
-  Admissions by_leg = foreign.recalled;
-  for (const auto& [leg, heard] : foreign.own) {
-    by_leg.resize(leg);
-    by_leg.push_back({heard.sender, foreign.tag});
-  }
-  return by_leg;
+  const auto& check = flows_.at(flow).stream->sender_check;
+  return check ? check->admissions() : Admissions();
 }
 
 void Inputs::recall(FlowId flow, Admissions admissions) {
-  Foreign& foreign = flows_.at(flow);
-  if (auto& check = foreign.stream->sender_check) return check->recall(std::move(admissions));
-  foreign.recalled = std::move(admissions);
+  if (auto& check = flows_.at(flow).stream->sender_check) check->recall(std::move(admissions));
 }
 
 Inputs::Strangers Inputs::strangers() const {
@@ -303,7 +287,8 @@ void Inputs::unbind(Foreign& foreign) {
   rebound_ = true;
   foreign.binding = {};
   foreign.sockets.clear();
-  foreign.forget_senders();
+  foreign.followed = {};
+  foreign.stand_in.reset();
   for (auto each = listeners_.begin(); each != listeners_.end();)
     each = each->second.foreign == &foreign ? listeners_.erase(each) : std::next(each);
   std::erase_if(sockets_, [&](const auto& open) {
@@ -376,182 +361,89 @@ bool Inputs::Listener::hears(EdgePeer from) const {
           std::ranges::count(foreign->binding[leg].barred, host_of(from)) == 0);
 }
 
-Inputs::Heard* Inputs::Listener::own() const {
-  const auto found = foreign->own.find(leg);
-  return rtcp || found == foreign->own.end() ? nullptr : &found->second;
-}
-
-bool Inputs::Listener::is_rival_of(const Listener& other) const {
-  return !rtcp && !foreign->sender_id.empty() && foreign->sender_id != other.foreign->sender_id &&
-         !foreign->stream->sender_check;
-}
-
-void Inputs::Foreign::forget_senders() {
-  own.clear();
-  anothers.clear();
-}
-
-// A stream that is sent twice to one port has two SSRCs, and neither may displace the other.
-void Inputs::Foreign::note_anothers(const Identity& sender) {
-  if (sockets.size() < binding.size() || std::ranges::count(anothers, sender) != 0) return;
-  if (anothers.size() == kMostAnothers) anothers.erase(anothers.begin());
-  anothers.push_back(sender);
-}
-
-// Two senders may have one SSRC and like numbers, but then the old port is heard again. If `ssrc_tells`,
-// neither host nor numbers are needed.
-bool Inputs::Heard::may_have_moved(PlantTime now, const Flow& flow, const wire::RtpHeader& header,
-                                   EdgePeer from, bool ssrc_tells) {
-  if (header.ssrc != sender.ssrc || (!ssrc_tells && host_of(from) != host_of(sender.peer))) return false;
-  if (abs(now - twin_last) > kSenderGone) {
-    const int lead = wrapped_lead(header.sequence, sequence);
-    const Nanos advance = time_of(flow, wrapped_lead(header.timestamp, timestamp));
-    const bool runs_on =
-        lead >= -kMostReordered && lead <= kMostLost && abs(advance - (now - last)) <= kFarJump;
-    if (!runs_on && !ssrc_tells) return false;
-    twin_since = now;
-    beside_twin = 0;
-  }
-  twin_last = now;
-  return last - twin_since < kLongestOverlap || beside_twin <= kMostLate;
-}
-
-// The next is all that an idle id has heard, and began on this one's host after it stopped.
-bool Inputs::Heard::may_have_restarted_as(const Heard& next) const {
-  return next.is_first && host_of(next.sender.peer) == host_of(sender.peer) && first < last &&
-         last < next.first;
-}
-
-// Nothing in a packet names its NMOS sender. But a port that gains a second id has a second stream, so what
-// was there first is the first id's. Only a spare with no id takes whatever comes.
-bool Inputs::is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
-                            EdgePeer from) {
+// A group is one stream, whatever its sender is called. So is a spare with no id, which takes whatever comes.
+bool Inputs::is_its_sender(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
+                           EdgePeer from) {
   Foreign& foreign = *listener.foreign;
-  if (foreign.sender_id.empty()) return !foreign.stream->flow().spare && is_plants_own(packet, from);
-  if (is_plants_own(packet, from)) return true;
+  if (foreign.sender_id == 0) return foreign.stream->flow().spare || !is_plants_own(packet, from);
+  if (is_plants_own(packet, from)) return false;
+  const EdgePort& port = foreign.binding[listener.leg].port;
   const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
-  if (foreign.stream->sender_check || !parts) return false;
-  const auto is_group = [](const LegAddress& leg) { return is_multicast(leg.port.address); };
-  if (listener.leg < foreign.binding.size() && is_group(foreign.binding[listener.leg]))
-    return false;  // which is one stream, whatever its sender is called
-  const Identity sender{parts->header.ssrc, from};
-  const auto owns_it = [&](const Listener& each) {
-    const auto own = each.foreign->own.find(each.leg);
-    return own != each.foreign->own.end() && own->second.sender == sender;
-  };
-  const auto lacks_one = [&](const Listener& each) {
-    const auto own = each.foreign->own.find(each.leg);
-    return own == each.foreign->own.end() || abs(now - own->second.last) > kSenderGone;
-  };
-  const auto could_be_for = [&](const Listener& other) {
-    const Binding& binding = other.foreign->binding;
-    return binding == foreign.binding ||
-           (!other.rtcp && other.hears(from) &&
-            std::ranges::count(binding, parts->header.payload_type, &LegAddress::payload_type) != 0);
-  };
-  // A newcomer is for an id that names its host, and then for the latest.
-  const auto goes_first = [&](const Listener& other) {
-    return other.senders.empty() == listener.senders.empty() ? &other > &listener : listener.senders.empty();
-  };
-  const auto [first, end] = listeners_.equal_range(socket);
-  const bool is_new = std::none_of(first, end, [&](const auto& each) { return owns_it(each.second); });
-  if (awaits_recalled(now, socket) && is_new) return true;
-  const auto claims_it = [&](const Listener& each) {
-    const auto own = each.foreign->own.find(each.leg);
-    if (!is_new || own == each.foreign->own.end()) return owns_it(each);
-    return own->second.may_have_moved(now, each.foreign->stream->flow(), parts->header, from,
-                                      ssrc_tells(socket, each, sender.ssrc));
-  };
-  const bool is_claimed = claims_it(listener);
-  const bool may_be_renamed = !foreign.description.empty() && foreign.own.empty();
-  bool is_shared = false;
-  for (auto each = first; each != end && !is_claimed; ++each) {
-    const Listener& other = each->second;
-    if (other.foreign->sender_id.empty() || other.foreign->sender_id == foreign.sender_id ||
-        other.foreign->stream->sender_check || !could_be_for(other))
-      continue;
-    if (!claims_it(other) && !(goes_first(other) && lacks_one(other))) continue;
-    is_shared = may_be_renamed && other.foreign->description == foreign.description;
-    if (is_shared) continue;
-    if (!owns_it(other)) return true;
-    const Heard& theirs = other.foreign->own.at(other.leg);
-    const auto own = foreign.own.find(listener.leg);
-    const bool may_be_own = own != foreign.own.end() && own->second.may_have_restarted_as(theirs);
-    if (lacks_one(listener) && other.foreign->binding != foreign.binding) {
-      if (!listener.senders.empty() && other.senders.empty() && theirs.first_host != host_of(from)) {
-        other.foreign->own.erase(other.leg);  // it stood in there, and this id names its host
-        continue;
-      }
-      if (may_be_own) continue;
-    }
-    // What the other has only borrowed may be this id's.
-    if (theirs.is_first && !may_be_own && std::ranges::count(other.foreign->anothers, sender) == 0)
-      foreign.note_anothers(sender);
-    return true;
-  }
-  return !is_shared && !take_sender(now, listener, parts->header, from);
+  if (foreign.stream->sender_check || !parts) return true;
+  const PortSender sender{port.port, parts->header.payload_type, host_of(from), parts->header.ssrc};
+  const auto is_it = [&](const Followed& each) { return each.is_on_record && each.sender == sender; };
+  if (std::ranges::any_of(foreign.followed, is_it) || is_multicast(port.address)) return true;
+  const auto played = port_senders_.find(sender);
+  const bool is_own = played == port_senders_.end() ? may_be_new_sender(socket, listener, sender)
+                                                    : is_known_as_own(listener, sender, played->second);
+  if (!is_own) foreign.stream->note_refused(now, InputFault::other_sender, sender.host);
+  return is_own;
 }
 
-// Whether the port has other ids, and each has a sender with another SSRC.
-bool Inputs::ssrc_tells(EdgeSocket socket, const Listener& listener, std::uint32_t ssrc) const {
-  bool has_rival = false;
-  for (auto [each, end] = listeners_.equal_range(socket); each != end; ++each) {
-    if (!each->second.is_rival_of(listener)) continue;
-    const Heard* theirs = each->second.own();
-    if (theirs == nullptr || theirs->sender.ssrc == ssrc) return false;
-    has_rival = true;
-  }
-  return has_rival;
-}
-
-// The senders that were recalled get a moment from the port's first packet, in which no other can take their
-// ids. Whose packet comes first is chance.
-bool Inputs::awaits_recalled(PlantTime now, EdgeSocket socket) {
-  bool awaits = false;
-  for (auto [each, end] = listeners_.equal_range(socket); each != end; ++each) {
-    Heard* own = each->second.own();
-    if (own == nullptr || !own->is_awaited) continue;
-    if (!own->awaited_since) own->awaited_since = now;
-    own->is_awaited = abs(now - *own->awaited_since) <= kSenderGone;
-    awaits = awaits || own->is_awaited;
-  }
-  return awaits;
-}
-
-// Returns whether the stream may hear it. What was another id's may have been renamed, so it plays once that
-// id has gone, but only until another sender comes.
-bool Inputs::take_sender(PlantTime now, const Listener& listener, const wire::RtpHeader& header,
-                         EdgePeer from) {
+// A sender that comes back shows that the one which followed it was no restart of it. That does not hold of a
+// stream that is sent twice to one port, which has two at once.
+bool Inputs::is_known_as_own(const Listener& listener, const PortSender& sender, PlayedAs played) {
   Foreign& foreign = *listener.foreign;
-  const Identity sender{header.ssrc, from};
-  const auto is_anothers = [&](const Identity& one) {
-    return std::ranges::count(foreign.anothers, one) != 0;
-  };
-  const auto [found, added] = foreign.own.try_emplace(listener.leg, Heard{sender, now});
-  Heard& own = found->second;
-  if (added) has_new_stranger_ = true;  // so that it is kept on disk
-  if (own.sender != sender) {
-    const bool is_borrowed = is_anothers(own.sender);
-    const bool displaces =
-        is_borrowed && !is_anothers(sender) &&
-        std::ranges::count(foreign.binding, header.payload_type, &LegAddress::payload_type) != 0;
-    const bool is_live = abs(now - own.last) <= kSenderGone;
-    if (!is_borrowed && is_anothers(sender)) {
-      if (is_live && own.last - own.first > kLongestStray) own.is_distinct = true;
-      if (is_live || own.is_distinct) return false;
-    }
-    if (is_live && !displaces) return true;
-    const bool has_moved = own.may_have_moved(now, foreign.stream->flow(), header, from);
-    const std::uint32_t first_host = is_borrowed ? host_of(from) : own.first_host;
-    own = {sender, now, is_borrowed || (own.is_first && has_moved)};
-    own.first_host = first_host;
+  if (played.id != foreign.sender_id) return false;
+  Followed& followed = foreign.followed[listener.leg];
+  const auto later = followed.sender ? port_senders_.find(*followed.sender) : port_senders_.end();
+  if (foreign.sockets.size() == foreign.binding.size() && later != port_senders_.end() &&
+      later->first != sender && later->second.id == played.id && later->second.number > played.number) {
+    foreign.stand_in = later->first;
+    followed.is_on_record = false;
+    port_senders_.erase(later);
     has_new_stranger_ = true;
   }
-  own.last = now;
-  ++own.beside_twin;
-  own.sequence = header.sequence;
-  own.timestamp = header.timestamp;
   return true;
+}
+
+// A source address belongs to the id that has it, and an id that was given none keeps the first that it had.
+// Only the same SSRC can take it to another.
+bool Inputs::may_be_new_sender(EdgeSocket socket, const Listener& listener, const PortSender& sender) const {
+  const Foreign& foreign = *listener.foreign;
+  if (foreign.stand_in == sender) return false;
+  bool has_host = false;
+  bool is_bound = listener.senders.empty();
+  for (std::size_t leg = 0; leg < std::min(foreign.binding.size(), kMaxLegs); ++leg) {
+    if (foreign.binding[leg].port != foreign.binding[listener.leg].port) continue;
+    const Followed& own = foreign.followed[leg];
+    is_bound = is_bound && own.sender && (own.is_on_record || foreign.stand_in);
+    has_host =
+        has_host || (own.sender && (own.sender->host == sender.host || own.sender->ssrc == sender.ssrc));
+  }
+  if (has_host) return true;
+  const auto [first, end] = listeners_.equal_range(socket);
+  return !is_bound && std::none_of(first, end, [&](const auto& each) {
+    const Foreign& other = *each.second.foreign;
+    return other.sender_id != foreign.sender_id &&
+           std::ranges::any_of(other.followed, [&](const Followed& theirs) {
+             return theirs.sender && theirs.sender->port == sender.port &&
+                    theirs.sender->payload_type == sender.payload_type && theirs.sender->host == sender.host;
+           });
+  });
+}
+
+// A sender goes on record while it is still in the input buffer. One that a leg follows for less than that,
+// as a stray packet's, never airs.
+void Inputs::record_senders(PlantTime now, Foreign& foreign) {
+  for (std::size_t leg = 0; leg < std::min(foreign.binding.size(), kMaxLegs); ++leg) {
+    const Leg& heard = foreign.stream->leg(leg);
+    const LegAddress& address = heard.address();
+    if (!heard.sender()) continue;
+    const PortSender sender{address.port.port, address.payload_type, host_of(heard.sender()->peer),
+                            heard.sender()->ssrc};
+    Followed& followed = foreign.followed[leg];
+    if (followed.sender != sender) followed = {sender, now};
+    if (followed.is_on_record || foreign.stand_in == sender ||
+        heard.last_heard() - followed.since < foreign.stream->flow().input_buffer / 2)
+      continue;
+    if (!port_senders_.contains(sender) && !is_multicast(address.port.address)) {
+      note_played(port_senders_, sender, foreign.sender_id);
+      has_new_stranger_ = true;
+    }
+    const auto played = port_senders_.find(sender);
+    followed.is_on_record = played == port_senders_.end() || played->second.id == foreign.sender_id;
+  }
 }
 
 // Streams that share a socket each hear their own payload type, and any that none of them has.
@@ -568,14 +460,15 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
   for (auto each = first; each != end; ++each) {
     const auto& [foreign, leg, rtcp, senders] = each->second;
     if (!hears(*each)) {
-      if (!heard && !rtcp) foreign->stream->note_filtered(arrived, host_of(from));
+      if (!heard && !rtcp) foreign->stream->note_refused(arrived, InputFault::filtered, host_of(from));
     } else if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
       review_cohorts(arrived, *foreign);
-    } else if ((!claimed || is_for(*each)) && !is_for_another(arrived, socket, each->second, packet, from)) {
+    } else if ((!claimed || is_for(*each)) && is_its_sender(arrived, socket, each->second, packet, from)) {
       const bool was_active = foreign->stream->active(arrived);
       const bool is_due = foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from);
       if (auto& check = foreign->stream->sender_check; check && check->take_news()) has_new_stranger_ = true;
+      if (foreign->sender_id != 0 && !foreign->stream->sender_check) record_senders(arrived, *foreign);
       const bool is_back = !was_active && foreign->stream->active(arrived);  // and has lost its cohort
       if (is_back) cohorts_reviewed_ = {};
       if (is_due || is_back) review_cohorts(arrived, *foreign);

@@ -7,6 +7,7 @@
 #include "base/io/counters.h"
 #include "base/io/io.h"
 #include "node/edge/foreign_source.h"
+#include "node/edge/port_senders.h"
 
 namespace fabric::pb {
 class HandOverState;
@@ -44,13 +45,14 @@ class Inputs {
   void note_verdict(FlowId flow, const Identity& sender, PortVerdict verdict);
   // Which device the senders that it admits are taken for. See SenderCheck for `doubted`.
   void set_stream(FlowId flow, StreamTag stream, bool doubted);
-  Admissions admissions(FlowId flow) const;  // of an open spare: the sender of each leg
+  Admissions admissions(FlowId flow) const;
   void recall(FlowId flow, Admissions admissions);
 
-  // The id of a spare's sender, or nothing. With one, it hears neither the plant's own senders, nor what was
-  // first heard on its port under another id. But ids with the same `description`, unless that is empty,
-  // share a stream until each has its own.
-  void name_sender(FlowId flow, const std::string& id, const std::string& description);
+  // The id of a spare's sender, or nothing. With one, it hears neither the plant's own senders, nor what has
+  // played on its unicast port under another id. Binding a spare that has none clears that port's record.
+  void name_sender(FlowId flow, const std::string& id);
+  const PortSenders& port_senders() const { return port_senders_; }  // a change counts as news of strangers
+  void recall(PortSenders senders) { port_senders_ = std::move(senders); }
 
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);
@@ -74,24 +76,11 @@ class Inputs {
     bool shielded = false;
     bool leader_too = false;
   };
-  struct Heard {
-    Identity sender;
-    PlantTime last;
-    bool is_first = true;  // or it took over from another, and may be the next id's sender
-    std::uint16_t sequence = 0;
-    std::uint32_t timestamp = 0;
-    PlantTime twin_since{};  // when its SSRC came from another port of its host
-    PlantTime twin_last{};
-    std::int64_t beside_twin = 0;  // packets since then
-    PlantTime first = last;
-    std::uint32_t first_host = host_of(sender.peer);  // of the id's first sender
-    bool is_distinct = false;  // it has run beside another id's sender, so that was not renamed
-    bool is_awaited = false;   // it was recalled, and has yet to have its time to be heard
-    std::optional<PlantTime> awaited_since{};
-
-    bool may_have_moved(PlantTime now, const Flow& flow, const wire::RtpHeader& header, EdgePeer from,
-                        bool ssrc_tells = false);
-    bool may_have_restarted_as(const Heard& next) const;
+  // The sender that one of a spare's legs follows.
+  struct Followed {
+    std::optional<PortSender> sender;
+    PlantTime since;
+    bool is_on_record = false;
   };
   struct Foreign {
     ForeignSource* source = nullptr;
@@ -99,16 +88,10 @@ class Inputs {
     Binding binding;
     std::vector<EdgeSocket> sockets;  // of its legs
     bool left = false;
-    std::string sender_id;
-    std::string description;
-    std::map<std::uint8_t, Heard> own;  // what is taken for that sender, by leg
-    std::vector<Identity> anothers;     // first heard under other ids, so they yield to any other sender
-    StreamTag tag = kUntagged;
-    Admissions recalled;             // `own` in the node's last run, until it is bound
-    std::optional<Pairing> pairing;  // as it was asked for, if only with itself
-
-    void forget_senders();
-    void note_anothers(const Identity& sender);
+    std::uint64_t sender_id = 0;  // its digest, if it has one
+    std::array<Followed, kMaxLegs> followed;
+    std::optional<PortSender> stand_in;  // it was taken for a restart of a sender that has since come back
+    std::optional<Pairing> pairing;      // as it was asked for, if only with itself
   };
   struct Listener {
     Foreign* foreign = nullptr;
@@ -117,8 +100,6 @@ class Inputs {
     Hosts senders;
 
     bool hears(EdgePeer from) const;
-    Heard* own() const;                             // or null
-    bool is_rival_of(const Listener& other) const;  // it tells senders apart, under another id
   };
 
   void add(const Plant& plant, FlowId id);
@@ -131,11 +112,10 @@ class Inputs {
   void find_patient();
   void note_own_senders(const Plant& plant, ProcessId self);
   bool is_plants_own(Bytes packet, EdgePeer from) const;
-  bool is_for_another(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet,
-                      EdgePeer from);
-  bool ssrc_tells(EdgeSocket socket, const Listener& listener, std::uint32_t ssrc) const;
-  bool awaits_recalled(PlantTime now, EdgeSocket socket);
-  bool take_sender(PlantTime now, const Listener& listener, const wire::RtpHeader& header, EdgePeer from);
+  bool is_its_sender(PlantTime now, EdgeSocket socket, const Listener& listener, Bytes packet, EdgePeer from);
+  bool is_known_as_own(const Listener& listener, const PortSender& sender, PlayedAs played);
+  bool may_be_new_sender(EdgeSocket socket, const Listener& listener, const PortSender& sender) const;
+  void record_senders(PlantTime now, Foreign& foreign);
   void review_cohorts(PlantTime now, const Foreign& heard);
 
   Io& io_;
@@ -149,6 +129,7 @@ class Inputs {
   std::map<FlowId, std::pair<Flow, Binding>> awaited_;  // until their ports are free
   std::vector<std::uint32_t> own_ssrcs_;                // sorted
   Hosts own_hosts_;
+  PortSenders port_senders_;
   PlantTime tried_at_;
   PlantTime cohorts_reviewed_;
   bool rebound_ = false;

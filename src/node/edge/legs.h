@@ -55,6 +55,7 @@ class Legs {
 
   std::size_t size() const { return legs_.size(); }
   std::size_t leader() const { return leader_; }
+  const Leg& leg(std::size_t index) const { return legs_[index]; }
   const std::optional<Identity>& sender(std::size_t leg) const { return legs_[leg].sender(); }
   bool unprotected(PlantTime now) const;
   InputTrouble trouble(PlantTime now, bool active) const;

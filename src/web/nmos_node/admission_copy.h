@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "node/edge/port_senders.h"
 #include "node/edge/sender_check.h"
 #include "web/nmos_node/kept_file.h"
 
@@ -16,11 +17,20 @@ class AdmissionCopy {
   // Both by the key of an input's setting.
   edge::Admissions of(const std::string& key) const;
   void keep(const std::string& key, edge::Admissions admissions);
+
+  const edge::PortSenders& port_senders() const { return port_senders_; }
+  void keep(const edge::PortSenders& senders);
+
   void poll(LocalTime now) { file_.poll(now); }
 
  private:
-  KeptFile file_;  // a line for each: SSRC, peer, stream tag, key
+  void write();
+
+  // A line for each admission: SSRC, peer, stream tag, key. Then one for each sender to a port: "port", its
+  // number, payload type, host, SSRC, id, and its own number.
+  KeptFile file_;
   std::map<std::string, edge::Admissions> by_key_;
+  edge::PortSenders port_senders_;
 };
 
 }  // namespace fabric::nmos_node

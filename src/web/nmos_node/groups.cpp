@@ -48,7 +48,9 @@ void KeptGroups::add(const pb::Connection& connection, FlowId flow) {
 
 void KeptGroups::add_ports(const pb::Connection& connection, FlowId flow) {
   for (const pb::Connection::Leg& leg : connection.legs()) {
-    if (connection.enabled() && leg.enabled() && !is_multicast(leg.address())) add(place_of(leg), flow);
+    if (!leg.enabled() || is_multicast(leg.address())) continue;
+    if (connection.enabled() || leg.chose_port()) add(place_of(leg), flow);
+    if (leg.chose_port()) chosen_.insert(place_of(leg));
   }
 }
 
@@ -64,6 +66,12 @@ bool KeptGroups::is_anothers_port(const Plant& plant, FlowId flow, const pb::Con
 void KeptGroups::find_ports(const std::string& host, Keepers& out) const {
   out.insert(keepers_.lower_bound(host + ":0"), keepers_.upper_bound(host + ":99999"));
 }
+
+void KeptGroups::find_chosen_ports(Keepers& out) const {
+  for (const std::string& place : chosen_) out.insert(*keepers_.find(place));
+}
+
+bool KeptGroups::is_chosen(const pb::Connection::Leg& leg) const { return chosen_.contains(place_of(leg)); }
 
 bool KeptGroups::is_anothers(FlowId flow, const std::string& group) const {
   const auto kept = keepers_.find(group);

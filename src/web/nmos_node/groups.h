@@ -45,6 +45,10 @@ class KeptGroups {
   // Adds the ports of that host which senders keep, each in a group's place.
   void find_ports(const std::string& host, Keepers& out) const;
 
+  // Likewise the ports that nodes have chosen at other hosts, to which a sender of any node may be pointed.
+  void find_chosen_ports(Keepers& out) const;
+  bool is_chosen(const pb::Connection::Leg& leg) const;
+
   bool empty() const { return keepers_.empty(); }
   bool operator==(const KeptGroups&) const = default;
 
@@ -52,6 +56,7 @@ class KeptGroups {
   std::vector<std::string> tried(const Plant& plant, FlowId flow, std::size_t leg) const;
 
   Keepers keepers_;
+  std::set<std::string> chosen_;
 };
 
 }  // namespace fabric::nmos_node

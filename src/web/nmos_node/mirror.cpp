@@ -471,6 +471,17 @@ bool Mirror::awaits(FlowId flow) const {
   return std::ranges::any_of(views_, [&](const auto& each) { return is_coming_to(each.second, flow); });
 }
 
+bool Mirror::is_kept_elsewhere(FlowId spare) const {
+  return is_lent(spare) || std::ranges::any_of(by_destination_, [&](const auto& each) {
+           const End& end = *each.second;
+           const auto view = views_.find(each.first);
+           if (end.busy || view == views_.end()) return false;
+           return end.flow == spare || std::ranges::any_of(view->second.takes, [&](const TakeView& take) {
+                    return !take.fired && whole_flow(take.flows[end.receiver.level]) == spare;
+                  });
+         });
+}
+
 boost::json::object Mirror::resource(const End& end) const {
   const pb::Connection& connection = end.active.connection;
   return end.is_sender()

@@ -111,6 +111,7 @@ class Mirror {
   bool plays_only_apart(FlowId flow, FlowId other, DestinationId but) const;
   FlowId first_spare(nmos::ReceiverRef before) const;  // that an earlier level plays, if any
   bool awaits(FlowId flow) const;
+  bool is_kept_elsewhere(FlowId spare) const;  // played or awaited, and not only by receivers that are `busy`
   bool awaits_with(FlowId flow, FlowId other, DestinationId own) const;  // beside that one, or at `own`
   Nanos delay(FlowId flow) const { return audio_delay(plant(), flow, of_sources_); }
 

@@ -21,14 +21,6 @@ Flows put_back_of(const Crosspoint& crosspoint) {
   return flows;
 }
 
-// An SDP stands for one stream only if its host is known too: many senders write the same origin.
-std::string description_of(const pb::Connection& connection) {
-  const auto hears_any_host = [](const pb::Connection::Leg& leg) {
-    return leg.enabled() && (leg.source().empty() || leg.source() == kAnyHost);
-  };
-  return std::ranges::any_of(connection.legs(), hears_any_host) ? "" : connection.sdp();
-}
-
 DestinationView view_of(const Crosspoint& crosspoint, const Destination& destination) {
   const Timeline& timeline = crosspoint.timeline();
   DestinationView view{crosspoint.id(), whole_flows(*crosspoint.active())};
@@ -102,8 +94,13 @@ void Panel::keep_staged(std::string text, const KeptFile::Done& done) {
   staged_copy_ ? staged_copy_->keep(std::move(text), done) : done("");
 }
 
+void Panel::keep_admissions_in(NodeFile file) {
+  edges_.inputs().recall(admission_copy_.emplace(io_, std::move(file)).port_senders());
+}
+
 void Panel::copy_admissions() {
   if (!admission_copy_) return;
+  admission_copy_->keep(edges_.inputs().port_senders());
   for (const auto& [flow, spare] : spares_)
     admission_copy_->keep(input_key(*plant_, flow), edges_.inputs().admissions(flow));
 }
@@ -169,7 +166,6 @@ void Panel::apply(const std::string& key, PlantTime now) {
     spares_[flow].stored.tag = tag_of(found);
     const pb::Connection connection = latest_connection(found);
     spares_[flow].stored.sender_id = connection.peer();
-    spares_[flow].stored.description = description_of(connection);
     spares_[flow].stored.doubted = !values.values().empty() && values.values(0).doubted();
     spares_[flow].stored.binding = binding_of(input_of(found, plant_->flows[flow].format), *node_);
     std::erase_if(spares_[flow].stored.binding, [&](const edge::LegAddress& leg) {
@@ -257,7 +253,7 @@ void Panel::bind(FlowId flow, Spare& spare, PlantTime now) {
     spare.captured = spare.stored;
     capture_.set_tag(flow, spare.captured.tag);
     edges_.inputs().set_stream(flow, spare.captured.tag, spare.captured.doubted);
-    edges_.inputs().name_sender(flow, spare.captured.sender_id, spare.captured.description);
+    edges_.inputs().name_sender(flow, spare.captured.sender_id);
   }
   edges_.inputs().bind(flow, wanted || !is_open ? spare.captured.binding : edge::Binding());
 }

@@ -77,7 +77,7 @@ class Panel final : private AgentWatcher {
 
   // All before the first poll.
   void keep_delays_in(NodeFile file);
-  void keep_admissions_in(NodeFile file) { admission_copy_.emplace(io_, std::move(file)); }
+  void keep_admissions_in(NodeFile file);
   void keep_staged_in(NodeFile file) { staged_copy_.emplace(io_, std::move(file), "staged values"); }
 
   void poll(LocalTime now);
@@ -98,7 +98,6 @@ class Panel final : private AgentWatcher {
     edge::Binding binding;
     StreamTag tag = kUntagged;
     std::string sender_id;
-    std::string description;
     bool doubted = false;  // see pb::Setting::Value
   };
   struct Spare {

@@ -4,6 +4,7 @@
 
 #include "control/input_stream.h"
 #include "plant/describe.h"
+#include "plant/units.h"
 #include "web/api/router.h"
 #include "web/nmos_node/staging.h"
 #include "web/nmos_node/transport_file.h"
@@ -54,16 +55,84 @@ Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, Destinat
              : Fit::free;
 }
 
-// A group is one stream, whatever its sender is called. A unicast port may get two.
+// The stream that a spare has, or is about to be given.
+const pb::Connection& stream_of(Service& service, FlowId spare) {
+  const auto claim = service.claimed.find(spare);
+  return claim == service.claimed.end() ? service.mirror().input(spare) : claim->second.input;
+}
+
+bool names_another(const pb::Connection& one, const pb::Connection& other) {
+  return !one.peer().empty() && !other.peer().empty() && one.peer() != other.peer();
+}
+
+// A group is one stream, whatever its sender is called. On a unicast port, a new id is a new stream. A spare
+// that was connected with no id has that of any receiver which shares it.
 bool is_for_another_sender(Service& service, FlowId flow, const pb::Connection& connection) {
-  const auto claim = service.claimed.find(flow);
-  const pb::Connection& input =
-      claim == service.claimed.end() ? service.mirror().input(flow) : claim->second.input;
   const auto is_unicast = [](const pb::Connection::Leg& leg) {
     return leg.enabled() && leg.address().empty();
   };
-  return !input.peer().empty() && !connection.peer().empty() && input.peer() != connection.peer() &&
-         std::ranges::any_of(connection.legs(), is_unicast);
+  const auto has_it_as_another = [&](const End& end) {
+    return !end.is_sender() && end.flow == flow && end.active.salvo != 0 &&
+           service.mirror().flow_of(end.active.connection.peer()) == kNoFlow &&
+           names_another(end.active.connection, connection);
+  };
+  return std::ranges::any_of(connection.legs(), is_unicast) &&
+         (names_another(stream_of(service, flow), connection) ||
+          std::ranges::any_of(service.mirror().ends(), has_it_as_another));
+}
+
+// Whether one packet could be for both.
+bool overlap(const edge::LegAddress& one, const edge::LegAddress& other) {
+  const auto hears_any_of = [](const edge::LegAddress& leg, const Hosts& hosts) {
+    return hosts.empty() || std::ranges::any_of(hosts, [&](std::uint32_t host) {
+             return (leg.senders.empty() || std::ranges::count(leg.senders, host) != 0) &&
+                    std::ranges::count(leg.barred, host) == 0;
+           });
+  };
+  return one.port == other.port && one.payload_type == other.payload_type &&
+         !is_multicast(one.port.address) && hears_any_of(one, other.senders) &&
+         hears_any_of(other, one.senders);
+}
+
+// The spares that other receivers keep, and that would hear the same packets on that port.
+std::vector<FlowId> listening_with(Service& service, const pb::Connection& connection, std::uint32_t port) {
+  const Mirror& mirror = service.mirror();
+  std::vector<FlowId> spares;
+  for (const edge::LegAddress& leg : binding_of(connection, mirror.node())) {
+    for (const FlowId flow : mirror.node().flows) {
+      if (leg.port.port != port || !mirror.plant().is_open_spare(flow)) continue;
+      const auto overlaps = [&](const edge::LegAddress& other) { return overlap(leg, other); };
+      if (std::ranges::any_of(binding_of(stream_of(service, flow), mirror.node()), overlaps) &&
+          (service.claimed.contains(flow) || mirror.is_kept_elsewhere(flow)))
+        spares.push_back(flow);
+    }
+  }
+  return spares;
+}
+
+// A stream is its address, port and source address. Two senders that those cannot tell apart could change
+// places at any restart or pause, so the second is given a free port if it left the choice, or else refused.
+void keep_senders_apart(Service& service, pb::Connection& connection) {
+  for (pb::Connection::Leg& leg : *connection.mutable_legs()) {
+    if (!leg.enabled() || !leg.address().empty()) continue;
+    const auto is_in_the_way = [&](FlowId spare) {
+      const std::string& peer = stream_of(service, spare).peer();
+      return is_for_another_sender(service, spare, connection) ||
+             (leg.chose_port() && (peer.empty() || peer != connection.peer()));
+    };
+    for (;; leg.set_port(leg.port() + 4)) {
+      const std::vector<FlowId> spares = listening_with(service, connection, leg.port());
+      const auto other = std::ranges::find_if(spares, is_in_the_way);
+      if (other == spares.end()) break;
+      if (leg.chose_port()) continue;
+      throw api::BadRequest(
+          fmt::format(
+              "{} has another sender on port {}, and no packet would show which is which; give this "
+              "sender a port of its own, or give each its own source_ip, or disconnect the other first",
+              describe_flow(service.plant(), *other), leg.port()),
+          500);
+    }
+  }
 }
 
 Choice choose_spare(Service& service, const End& receiver, pb::Connection& connection, FlowId beside) {
@@ -86,6 +155,7 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
         connection.mutable_legs(i)->set_epoch_timestamp(stated.epoch_timestamp());
     }
   }
+  keep_senders_apart(service, connection);
   Choice choice{.binding = binding_of(connection, service.mirror().node())};
   Fit best = Fit::none;
   for (const FlowId flow : service.mirror().node().flows) {

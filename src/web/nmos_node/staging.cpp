@@ -167,26 +167,29 @@ std::set<std::size_t> renew_ports(const Mirror& mirror, const End& sender, const
   const Record& latest = sender.pending ? *sender.pending : sender.active;
   std::set<std::size_t> unstated;
   for (std::size_t index = 0; index < legs.size(); ++index) {
-    const bool was_unstated =
-        sender.is_only_staged()
-            ? sender.unstated.contains(index)
-            : latest.salvo == 0 || latest.connection.legs(static_cast<int>(index)).automatic();
+    const bool was_unstated = sender.is_only_staged()
+                                  ? sender.unstated.contains(index)
+                                  : latest.salvo == 0 ||
+                                        latest.connection.legs(static_cast<int>(index)).automatic() ||
+                                        latest.connection.legs(static_cast<int>(index)).chose_port();
     json::object stated;
     if (patch.contains("transport_params")) stated = patch.at("transport_params").at(index).get_object();
     if (!was_unstated || stated.contains("destination_port")) continue;
     pb::Connection::Leg usual = mirror.usual_leg(sender, index);
     json::value& port = legs[index].at("destination_port");
-    if (const json::value* address = stated.if_contains("destination_ip")) {
-      if (!port.is_int64() || !is_ipv4(text_of(*address)) || is_multicast(text_of(*address))) continue;
-      usual.set_address(text_of(*address));
+    const std::string address = text_of(legs[index].at("destination_ip"));
+    const bool is_host = is_ipv4(address) && !is_multicast(address);
+    const bool is_stated = stated.contains("destination_ip");
+    const bool is_elsewhere = is_host && address != usual.address();
+    if (!is_stated || is_elsewhere) unstated.insert(index);
+    if (!port.is_int64() || !is_host) continue;
+    if (is_stated || is_elsewhere) {
+      usual.set_address(address);
       usual.set_port(port.get_int64());
       port = static_cast<std::int64_t>(mirror.free_port(sender, usual));
-      continue;
-    }
-    unstated.insert(index);
-    if (!sender.active.connection.enabled() && port.is_int64() && !is_multicast(usual.address()) &&
-        text_of(legs[index].at("destination_ip")) == usual.address())
+    } else if (!sender.active.connection.enabled()) {
       port = static_cast<std::int64_t>(usual.port());
+    }
   }
   return unstated;
 }
@@ -278,9 +281,12 @@ pb::Connection resolve(const Mirror& mirror, const End& end, const Patched& patc
     leg.set_automatic(end.is_sender() && (address == "auto" || address == leg.address()) &&
                       (is_multicast(leg.address()) || leg.port() == usual_port));
     if (address != "auto") leg.set_address(address);
-    if (end.is_sender() && address != "auto" && address != usual_address && !is_multicast(address) &&
-        params.at("destination_port") == "auto")
-      leg.set_port(port_at_stated_host(mirror, end, connection.legs_size(), leg));
+    const bool is_auto = params.at("destination_port") == "auto";
+    if (end.is_sender() && address != "auto" && address != usual_address && !is_multicast(address)) {
+      if (is_auto) leg.set_port(port_at_stated_host(mirror, end, connection.legs_size(), leg));
+      leg.set_chose_port(is_auto || patched.unstated.contains(connection.legs_size()));
+    }
+    if (!end.is_sender()) leg.set_chose_port(is_auto && address.empty());
     if (!end.is_sender()) leg.set_source(text_of(params.at("source_ip")));
     *connection.add_legs() = std::move(leg);
   }

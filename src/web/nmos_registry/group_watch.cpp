@@ -13,6 +13,7 @@ void GroupWatch::tell(ProcessId node, pb::Grant& grant) {
   const auto [found, is_new] = in_the_way_.try_emplace(node);
   if (is_new) {
     kept_.find_shared(plant, node, found->second);
+    kept_.find_chosen_ports(found->second);
     for (const Plane plane : kPlanes)
       kept_.find_ports(interface_in(plant.processes[node], plane).address, found->second);
     for (const FlowId flow : plant.processes[node].flows) {
@@ -42,6 +43,8 @@ bool GroupWatch::has_outdated_group(const SettingChange& change) {
     if (nmos_node::sender_key(plant, flow) != change.key) continue;
     for (int leg = 0; leg < connection.legs_size(); ++leg) {
       const pb::Connection::Leg& asked = connection.legs(leg);
+      if (asked.chose_port() && kept_.is_chosen(asked) && kept_.is_anothers_port(plant, flow, asked))
+        return true;
       if (!asked.automatic()) continue;
       if (kept_.is_outdated(plant, flow, leg, asked.address())) return true;
       if (connection.enabled() && asked.enabled() && kept_.is_anothers_port(plant, flow, asked)) return true;

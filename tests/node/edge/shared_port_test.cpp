@@ -1,49 +1,37 @@
-// Which of two senders on one unicast port each spare takes for its own.
+// Which sender to a unicast port a spare plays, when it was connected under a sender_id.
 #include "control/hand_over_state.pb.h"
 #include "node/edge/inputs.h"
 #include "tests/base/io/silent_io.h"
-#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::edge {
 namespace {
 
 constexpr std::array<std::uint16_t, 2> kPorts{5004, 5006};  // by leg
-constexpr FlowId kThird = 2;                                // a sender with no receiver
+constexpr std::uint32_t kThird = 2;                         // a sender with no receiver
+constexpr EdgePeer kHost = 0x1'0000;
+
+using Senders = std::set<std::uint32_t>;
 
 struct PortIo final : test::SilentIo {
   EdgeSocket open_edge(const std::string& /*address*/, std::uint16_t port) override { return port; }
 };
 
-// Sender 0 belongs to spare 0, which is connected first. The parameter is the one that a test disturbs.
-class SharedPort : public testing::TestWithParam<FlowId> {
+// Each sender's samples hold its number. Sender 0 belongs to spare 0, and sender 1 to spare 1.
+class SharedPort : public testing::Test {
  protected:
   struct Device {
     Identity identity;
     std::array<bool, 2> sends{};  // by leg
   };
 
-  void begin(std::size_t legs = 1) {
-    legs_ = legs;
-    for (const FlowId spare : {0, 1}) {
-      connect(spare);
-      resume(spare);
-      run(1s);
-    }
-    ASSERT_TRUE(has_its_own(0) && has_its_own(1));
-  }
-
-  // The second leg has an SSRC of its own.
-  void send_twice_to_one_port() {
-    legs_ = 2;
-    is_one_port_ = true;
-  }
-
-  void connect(FlowId spare) {
+  void connect(FlowId spare, bool named = true) {
     Binding binding;
-    for (std::size_t leg = 0; leg < legs_; ++leg) binding.push_back({{"127.0.0.1", port_of(leg)}, 97});
-    inputs().set_stream(spare, 100 + spare, false);
-    inputs().name_sender(spare, "sender " + std::to_string(spare), "");
+    for (std::size_t leg = 0; leg < legs_; ++leg) {
+      binding.push_back({{"127.0.0.1", port_of(leg)}, 97});
+      if (is_filtered_) binding.back().senders = {host_of(devices_[spare].identity.peer)};
+    }
+    inputs().name_sender(spare, named ? "sender " + std::to_string(spare) : "");
     inputs().bind(spare, binding);
     connected_.insert(spare);
   }
@@ -53,13 +41,17 @@ class SharedPort : public testing::TestWithParam<FlowId> {
     connected_.erase(spare);
   }
 
+  void begin(FlowId spare) {
+    connect(spare);
+    resume(spare);
+    ASSERT_EQ(run(1s)[spare], Senders{spare});
+  }
+
   void crash() {
-    const std::array kept{inputs().admissions(0), inputs().admissions(1)};
+    const PortSenders kept = inputs().port_senders();
     edges_.emplace(plant_, 1, io_);
-    for (const FlowId spare : std::exchange(connected_, {})) {
-      inputs().recall(spare, kept[spare]);
-      connect(spare);
-    }
+    inputs().recall(kept);
+    for (const FlowId spare : std::exchange(connected_, {})) connect(spare);
     now_ += 2s;
   }
 
@@ -71,78 +63,53 @@ class SharedPort : public testing::TestWithParam<FlowId> {
     inputs().inherit(now_, state);
   }
 
-  void pause(FlowId sender) { devices_[sender].sends = {}; }
-  void resume(FlowId sender) { devices_[sender].sends = {true, true}; }
-  void restart(FlowId sender) {
+  void pause(std::uint32_t sender) { devices_[sender].sends = {}; }
+  void resume(std::uint32_t sender) { devices_[sender].sends = {true, true}; }
+  void restart(std::uint32_t sender) {
     devices_[sender].identity.ssrc += 0x100;
     devices_[sender].identity.peer += 10;
   }
+  void share_a_host(std::uint32_t sender) { devices_[sender].identity.peer = kHost + 0x100 * sender; }
 
-  // The disturbed sender's packets come first.
-  void run(Nanos time) {
+  // Returns whose sound each spare has played.
+  std::array<Senders, 2> run(Nanos time) {
+    std::array<Senders, 2> played;
     for (const PlantTime end = now_ + time; now_ < end; now_ += 1ms) {
       const auto number = static_cast<std::uint32_t>((now_ - scripted::kBegin) / 1ms);
-      for (const FlowId sender : {one_, other_, kThird}) {
-        const Device& device = devices_[sender];
-        for (std::size_t leg = 0; leg < legs_; ++leg) {
-          if (!device.sends[leg]) continue;
-          const wire::RtpHeader header{.payload_type = 97,
-                                       .sequence = static_cast<std::uint16_t>(number),
-                                       .timestamp = 48 * number,
-                                       .ssrc = device.identity.ssrc + (is_one_port_ && leg == 1 ? 1 : 0)};
-          const auto packet = scripted::rtp_packet(header, scripted::words(48, 0, 1));
-          edges_->on_packet(now_, port_of(leg), packet, device.identity.peer);
-        }
+      for (std::uint32_t turn = 0; turn < devices_.size(); ++turn) send((turn + first_) % 3, number);
+      for (const FlowId spare : connected_) {
+        Packet sound(4 * 48);
+        if (edges_->input(spare)->samples(sample_at(now_) - 48, {}, sound))
+          played[spare].insert(wire::get32(sound.data()));
       }
     }
+    return played;
   }
 
-  bool has_taken(FlowId spare, FlowId sender, std::size_t leg = 0) {
-    const Admissions taken = inputs().admissions(spare);
-    return leg < taken.size() && taken[leg].sender == devices_[sender].identity;
-  }
-  bool has_its_own(FlowId spare, std::size_t leg = 0) { return has_taken(spare, spare, leg); }
+  InputFault fault(FlowId spare) { return inputs().trouble(now_, spare).fault; }
 
-  void expect_each_has_its_own() {
-    for (const FlowId spare : connected_) {
-      for (std::size_t leg = 0; leg < legs_; ++leg)
-        EXPECT_TRUE(has_its_own(spare, leg)) << "spare " << spare << " lacks its sender on leg " << leg;
+  std::array<Device, 3> devices_{
+      {{{0x1100'0000, kHost}}, {{0x2200'0000, 2 * kHost}}, {{0x3300'0000, 3 * kHost}}}};
+  std::size_t legs_ = 1;
+  bool is_one_port_ = false;  // for both legs, of which the second then has an SSRC of its own
+  bool is_filtered_ = false;
+  std::uint32_t first_ = 0;  // whose packets come first
+  std::set<FlowId> connected_;
+
+ private:
+  void send(std::uint32_t sender, std::uint32_t number) {
+    const Device& device = devices_[sender];
+    for (std::size_t leg = 0; leg < legs_; ++leg) {
+      if (!device.sends[leg]) continue;
+      const wire::RtpHeader header{.payload_type = 97,
+                                   .sequence = static_cast<std::uint16_t>(number + 9000 * sender),
+                                   .timestamp = 48 * number,
+                                   .ssrc = device.identity.ssrc + (is_one_port_ && leg == 1 ? 1 : 0)};
+      edges_->on_packet(now_, port_of(leg), scripted::rtp_packet(header, scripted::words(48, sender, 0)),
+                        device.identity.peer);
     }
   }
 
-  void restart_beside_a_pause() {
-    pause(other_);
-    run(1s);
-    restart(one_);
-    run(1s);
-  }
-
-  // The third sends for a second in its absence.
-  void restart_around_the_third(FlowId sender) {
-    pause(sender);
-    run(1s);
-    resume(kThird);
-    run(1s);
-    pause(kThird);
-    run(1s);
-    restart(sender);
-    resume(sender);
-    run(1s);
-  }
-
-  void restart_while_a_leg_is_down() {
-    for (const FlowId sender : {0, 1}) devices_[sender].sends[0] = false;
-    run(1s);
-    restart(one_);
-    run(1s);
-    for (const FlowId sender : {0, 1}) resume(sender);
-  }
-
-  const FlowId one_ = GetParam();
-  const FlowId other_ = 1 - one_;
-  std::array<Device, 3> devices_{{{{0x11, 0x1'1000}}, {{0x22, 0x2'2000}}, {{0x33, 0x3'3000}}}};
-
- private:
   Inputs& inputs() { return edges_->inputs(); }
   std::uint16_t port_of(std::size_t leg) const { return kPorts[is_one_port_ ? 0 : leg]; }
 
@@ -154,233 +121,150 @@ class SharedPort : public testing::TestWithParam<FlowId> {
   )");
   PortIo io_;
   std::optional<Edges> edges_{std::in_place, plant_, 1, io_};
-  std::set<FlowId> connected_;
-  std::size_t legs_ = 1;
-  bool is_one_port_ = false;
   PlantTime now_ = scripted::kBegin;
 };
 
-INSTANTIATE_TEST_SUITE_P(Either, SharedPort, testing::Values(0, 1));
+// The first guest is left sending, and the receiver goes to the second.
+enum class Between : std::uint8_t { nothing, overlap, rest, crash, hand_over, new_source_port };
 
-TEST_P(SharedPort, OneThatRestartedWhileTheNodeWasDownNeverTakesTheOthersId) {
-  begin();
-  crash();
-  restart(one_);
-  for (int i = 0; i < 300; ++i) {
-    run(1ms);
-    ASSERT_TRUE(has_its_own(other_));
+class NextGuest : public SharedPort, public testing::WithParamInterface<std::tuple<Between, bool, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(After, NextGuest,
+                         testing::Combine(testing::Values(Between::nothing, Between::overlap, Between::rest,
+                                                          Between::crash, Between::hand_over,
+                                                          Between::new_source_port),
+                                          testing::Bool(), testing::Values(1, 2, 3)));
+
+TEST_P(NextGuest, IsMarkedUntilItSendsAndNeverPlaysTheLast) {
+  const auto [between, one_host, legs] = GetParam();
+  if (one_host) share_a_host(1);
+  legs_ = std::min(legs, 2);
+  is_one_port_ = legs == 3;
+  begin(0);
+  if (between == Between::overlap) {
+    connect(1);
+    EXPECT_EQ(run(1s), (std::array{Senders{0}, Senders{}}));
   }
-  expect_each_has_its_own();
-}
-
-TEST_P(SharedPort, OneWithNoReceiverDoesNotTakeTheOthersIdAfterACrash) {
-  begin();
-  disconnect(one_);
-  crash();
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(SharedPort, OneWithNoReceiverDoesNotStandInAfterAHandOver) {
-  begin();
-  disconnect(one_);
-  run(1s);
-  hand_over();
-  pause(other_);
-  run(1s);
-  expect_each_has_its_own();
-  restart(other_);
-  resume(other_);
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(SharedPort, OneThatStoodInAndPausedDoesNotDisplaceTheIdsOwnSender) {
-  begin();
-  pause(1);
-  run(1s);
-  restart(0);
-  run(1s);
-  pause(0);
-  run(1s);
-  restart(1);
+  disconnect(0);
+  if (between == Between::rest) run(5s);
+  if (between == Between::crash) crash();
+  if (between == Between::hand_over) hand_over();
+  if (between == Between::new_source_port) ++devices_[0].identity.peer;
+  connect(1);
+  EXPECT_EQ(run(1s)[1], Senders{});
+  EXPECT_EQ(fault(1), InputFault::other_sender);
   resume(1);
-  run(1s);
-  ASSERT_TRUE(has_its_own(1));
-  resume(0);
-  run(1s);
-  expect_each_has_its_own();
+  EXPECT_EQ(run(1s)[1], Senders{1});
+  EXPECT_NE(fault(1), InputFault::other_sender);
+  pause(1);
+  EXPECT_EQ(run(2s)[1].count(0), 0) << "the last guest stands in";
+  disconnect(1);
+  resume(1);
+  connect(0);
+  EXPECT_EQ(run(1s)[0], Senders{0});
 }
 
-TEST_P(SharedPort, AThirdThatOnceStoodInDoesNotDisplaceTheIdsOwnSender) {
-  begin();
-  restart_around_the_third(one_);
-  ASSERT_TRUE(has_its_own(one_));
-  restart_around_the_third(other_);
-  expect_each_has_its_own();
+TEST_F(SharedPort, ARestartWhileTheNextIdWaitsIsStillTheFirstIds) {
+  begin(0);
+  connect(1);
+  restart(0);
+  run(500ms);
+  EXPECT_EQ(run(1s), (std::array{Senders{0}, Senders{}}));
+  disconnect(0);
+  EXPECT_EQ(run(1s)[1], Senders{});
 }
 
-TEST_P(SharedPort, BothKeepTheirIdsOnNewSourcePortsAfterALongOutage) {
-  begin();
-  for (const FlowId sender : {0, 1}) pause(sender);
-  run(6s);
-  for (const FlowId sender : {one_, other_}) {
-    ++devices_[sender].identity.peer;
-    resume(sender);
-    run(100ms);
-  }
-  expect_each_has_its_own();
-}
-
-TEST_P(SharedPort, OneKeepsItsIdOnANewHostBesideAPause) {
-  begin();
-  pause(other_);
-  run(1s);
-  devices_[one_].identity.peer += 0x7'0000;
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(SharedPort, OneThatRestartsWithTheOthersSsrcKeepsItsId) {
-  begin();
-  devices_[one_].identity.ssrc = devices_[other_].identity.ssrc;
-  run(1s);
-  expect_each_has_its_own();
-}
-
-// A newcomer goes to the latest idle id, which is right for the second.
-class SecondOnASharedPort : public SharedPort {};
-INSTANTIATE_TEST_SUITE_P(Only, SecondOnASharedPort, testing::Values(1));
-
-TEST_P(SecondOnASharedPort, RestartsWhileALegOfBothIsDown) {
-  begin(2);
-  restart_while_a_leg_is_down();
-  run(10ms);
-  expect_each_has_its_own();
-}
-
-class FirstOnASharedPort : public SharedPort {};
-INSTANTIATE_TEST_SUITE_P(Only, FirstOnASharedPort, testing::Values(0));
-
-TEST_P(FirstOnASharedPort, KnownIssueKeepsItsIdIfBothRestart) {
-  const test::KnownIssue issue("lacks its sender");
-  begin();
-  for (const FlowId sender : {0, 1}) restart(sender);
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(FirstOnASharedPort, KnownIssueStandsInForNoPauseAfterACrash) {
-  const test::KnownIssue issue("lacks its sender");
-  begin();
-  disconnect(one_);
-  crash();
-  run(1s);
-  pause(other_);
-  run(1s);
-  resume(other_);
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(FirstOnASharedPort, KnownIssueRestartsBesideTheOthersDeadLeg) {
-  const test::KnownIssue issue("lacks its sender");
-  begin(2);
-  devices_[other_].sends[0] = false;
-  run(1s);
-  restart(one_);
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(SharedPort, KnownIssueLeavesThePausedOneItsId) {
-  const test::KnownIssue issue("lacks its sender");
-  begin();
-  restart_beside_a_pause();
-  resume(other_);
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(SharedPort, KnownIssueLeavesThePausedOneItsIdAfterAHandOver) {
-  const test::KnownIssue issue("lacks its sender");
-  begin();
-  restart_beside_a_pause();
-  hand_over();
-  run(1s);
-  resume(other_);
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(FirstOnASharedPort, KnownIssueRestartsWhileALegOfBothIsDown) {
-  const test::KnownIssue issue("lacks its sender");
-  begin(2);
-  restart_while_a_leg_is_down();
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(FirstOnASharedPort, KnownIssueLeavesThePausedOneItsIdAfterACrash) {
-  const test::KnownIssue issue("lacks its sender");
-  begin();
-  restart_beside_a_pause();
-  crash();
-  run(1s);
-  resume(other_);
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(FirstOnASharedPort, KnownIssueLeavesThePausedOneItsIdOnceReconnected) {
-  const test::KnownIssue issue("lacks its sender");
-  begin();
-  restart_beside_a_pause();
-  disconnect(one_);
-  run(1s);
-  connect(one_);
-  run(1s);
-  resume(other_);
-  run(1s);
-  expect_each_has_its_own();
-}
-
-TEST_P(FirstOnASharedPort, KnownIssueGetsItsIdBackFromAThird) {
-  const test::KnownIssue issue("lacks its sender");
-  begin();
-  pause(one_);
-  run(1s);
+TEST_F(SharedPort, AnotherHostDoesNotStandInForAPause) {
+  begin(0);
+  pause(0);
   resume(kThird);
-  run(1s);
-  resume(one_);
-  run(1s);
-  expect_each_has_its_own();
+  EXPECT_EQ(run(3s)[0].count(kThird), 0);
+  EXPECT_EQ(fault(0), InputFault::other_sender);
+  restart(0);
+  resume(0);
+  EXPECT_EQ(run(1s)[0], Senders{0});
 }
 
-TEST_P(FirstOnASharedPort, KnownIssueIsReconnectedBesideAPause) {
-  const test::KnownIssue issue("lacks its sender");
-  begin();
-  pause(other_);
-  run(1s);
-  disconnect(one_);
-  run(1s);
-  connect(one_);
-  run(1s);
-  resume(other_);
-  run(1s);
-  expect_each_has_its_own();
+TEST_F(SharedPort, ASenderGetsItsIdBackFromOneThatPassedForItsRestart) {
+  share_a_host(kThird);
+  begin(0);
+  pause(0);
+  resume(kThird);
+  run(2s);
+  resume(0);
+  run(500ms);
+  EXPECT_EQ(run(1s)[0], Senders{0});
+  pause(0);
+  EXPECT_EQ(run(2s)[0].count(kThird), 0);
 }
 
-TEST_P(FirstOnASharedPort, KnownIssueSendsBothLegsToIt) {
-  const test::KnownIssue issue("lacks its sender");
-  send_twice_to_one_port();
+TEST_F(SharedPort, ASenderKeepsItsIdOnANewHostWhileItsSsrcRunsOn) {
+  begin(0);
+  devices_[0].identity.peer += 7 * kHost;
+  run(500ms);
+  EXPECT_EQ(run(1s)[0], Senders{0});
+}
+
+TEST_F(SharedPort, ARenamedSenderPlaysOnceItIsConnectedWithNoId) {
+  begin(0);
+  disconnect(0);
+  connect(1, false);
+  EXPECT_EQ(run(1s)[1], Senders{0});
+  disconnect(1);
+  connect(1);
+  EXPECT_EQ(run(1s)[1], Senders{0});
+}
+
+// The same packets would come if the second guest had started.
+TEST_F(SharedPort, LimitTheLastGuestRestartsOffAirAndPassesForTheNext) {
+  begin(0);
+  disconnect(0);
+  restart(0);
+  connect(1);
+  EXPECT_EQ(run(1s)[1], Senders{0});
+}
+
+// Only so may two be connected at once.
+class OwnSourceAddresses : public SharedPort, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seed, OwnSourceAddresses, testing::Range(0, 24));
+
+TEST_P(OwnSourceAddresses, NoPauseRestartOrCrashMakesOnePlayAsTheOther) {
+  SeededDraws draws(GetParam());
+  is_filtered_ = true;
+  legs_ = 1 + GetParam() % 2;
+  is_one_port_ = GetParam() % 4 == 3;
+  for (const FlowId spare : {0, 1}) begin(spare);
+  for (int step = 0; step < 16; ++step) {
+    const std::uint32_t sender = first_ = draws.next() % 3;
+    const std::array<std::function<void()>, 7> events{
+        [&] { pause(sender); },
+        [&] { resume(sender); },
+        [&] { restart(sender); },
+        [&] { devices_[sender].sends[0] = false; },
+        [&] { connected_.contains(sender % 2) ? disconnect(sender % 2) : connect(sender % 2); },
+        [&] { crash(); },
+        [&] { hand_over(); }};
+    events[draws.next() % events.size()]();
+    std::array played = run(1ms * (draws.next() % 600));
+    for (const FlowId spare : {0, 1}) {
+      played[spare].erase(spare);
+      ASSERT_EQ(played[spare], Senders{}) << "step " << step;
+    }
+  }
   for (const FlowId spare : {0, 1}) {
     connect(spare);
     resume(spare);
-    run(1s);
   }
-  ASSERT_TRUE(has_its_own(0));
-  EXPECT_TRUE(has_its_own(1)) << "spare 1 lacks its sender";
+  run(1500ms);
+  EXPECT_EQ(run(500ms), (std::array{Senders{0}, Senders{1}}));
+}
+
+TEST(PortSenders, TheOldestGivesWay) {
+  PortSenders senders;
+  for (std::uint32_t ssrc = 4097; ssrc > 0; --ssrc) note_played(senders, {.ssrc = ssrc}, 1);
+  EXPECT_EQ(senders.size(), 4096);
+  EXPECT_FALSE(senders.contains({.ssrc = 4097}));
 }
 
 }  // namespace

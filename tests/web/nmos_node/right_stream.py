@@ -1,16 +1,12 @@
 """A receiver plays the stream that it was last given, and no other, and says so."""
-import contextlib
 import itertools
-import socket
-import threading
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Callable, Iterator
+from typing import Any
 
 from editions import Applying
 from keeping import Keeping
-from known_issue import known_issue
 from nmos_plant import CONNECTION, NOW, audio_sdp, free_port, listener, packets, port_of, request, rtp
 from nmos_plant import sending, tone, with_file
 from running_plant import true_time, wait_until
@@ -21,27 +17,6 @@ CANCEL = {"activation": {"mode": None}}
 
 def in_seconds(seconds: int) -> dict[str, str]:
     return {"mode": "activate_scheduled_absolute", "requested_time": f"{int(true_time()) + seconds}:0"}
-
-
-@contextlib.contextmanager
-def tone_and_rival(byte: int, rival: int, leg: tuple[str, int]) -> Iterator[Callable[[], None]]:
-    """Yields what starts the rival, on another host.
-
-    One thread sends both, and the rival last. With a thread each, the rival could be the first to wake after
-    a stall of this process, and would rightly take the place of a sender that had fallen silent.
-    """
-    has_rival = threading.Event()
-    with socket.socket(type=socket.SOCK_DGRAM) as first, socket.socket(type=socket.SOCK_DGRAM) as second:
-        second.bind(("127.0.0.2", 0))
-
-        def send(n: int) -> list[tuple[bytes, tuple[str, int]]]:
-            first.sendto(rtp(101, n, 192 * n, bytes([byte]) * 1152), leg)
-            if has_rival.is_set():
-                second.sendto(rtp(101, n, 192 * n, bytes([rival]) * 1152), leg)
-            return []
-
-        with sending(250, send):
-            yield has_rival.set
 
 
 class Receiving(Keeping, Applying):
@@ -188,7 +163,6 @@ class StatedHost(Receiving):
             self.patch(senders[2], {"master_enable": enabled, "activation": NOW})
         self.assertEqual(self.ports_of(senders[2])[0], ports[2], "it has left them after a pause")
 
-    @known_issue("they share a port")
     def test_so_do_those_that_are_staged_first(self) -> None:
         senders = [self.sender(f"{name} video") for name in ("cam1", "small")]
         for sender in senders:
@@ -198,7 +172,6 @@ class StatedHost(Receiving):
             self.patch(sender, {"master_enable": True, "activation": NOW})
         self.assertEqual(len({self.ports_of(sender)[0] for sender in senders}), 2, "they share a port")
 
-    @known_issue("they share a port")
     def test_so_do_those_of_two_nodes(self) -> None:
         senders = [self.sender(f"{name} audio") for name in ("cam1", "spare1")]
         for sender in senders:
@@ -207,191 +180,93 @@ class StatedHost(Receiving):
         self.assertEqual(len({self.ports_of(sender)[0] for sender in senders}), 2, "they share a port")
 
 
-class NextSender(Receiving):
-    def test_two_on_one_port_each_play_only_where_they_were_connected(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        with tone(0x11, leg):
-            first = self.join("speaker", leg, sdp)
+class OnOnePort(Receiving):
+    def setUp(self) -> None:
+        self.leg = ("127.0.0.1", free_port())
+        self.sdp = audio_sdp(self.leg).split("a=source-filter")[0]
+
+    def ask(self, destination: str, sdp: str, status: int = 200, **more: Any) -> Any:
+        patch = with_file(sdp, **{"sender_id": str(uuid.uuid4()), "activation": NOW, **more})
+        return self.patch(self.receiver(f"{destination} audio"), patch, status)
+
+
+class SecondSender(OnOnePort):
+    def test_it_is_refused_unless_a_port_or_a_source_address_tells_it_apart(self) -> None:
+        first, second = (audio_sdp(self.leg, source=f"127.0.0.{host}") for host in (1, 2))
+        with tone(0x11, self.leg), tone(0x22, self.leg, source="127.0.0.2"):
+            self.join("single", self.leg, first)
+            for sdp in (self.sdp, first, first + "a=mediaclk:direct=963214424\n"):
+                self.assertIn("a port of its own", self.ask("speaker", sdp, 500)["error"])
+            self.ask("speaker", second)
+            self.hear(0x22)
+            self.assertNotIn(0x11, self.heard())
+            self.take("speaker", self.spare_of("single"))
             self.hear(0x11)
-            back = with_file(sdp, sender_id=first, activation=NOW)
-            self.patch(self.receiver("single audio"), back)
-            with tone(0x22, leg, source="127.0.0.2"):
-                self.join("speaker", leg, sdp)
+
+
+class FreePort(OnOnePort):
+    def test_auto_gives_the_second_sender_its_own(self) -> None:
+        ports = []
+        for destination in ("single", "speaker"):
+            legs: list[Any] = [{} for _ in self.ports_of(self.receiver(f"{destination} audio"))]
+            legs[0] = {"destination_port": "auto"}
+            self.ask(destination, self.sdp, transport_params=legs)
+            ports.append(self.ports_of(self.receiver(f"{destination} audio"))[0])
+        self.assertEqual(ports, [5004, 5008])
+        with tone(0x11, ("127.0.0.1", 5004)), tone(0x22, ("127.0.0.1", 5008)):
+            self.hear(0x22)
+
+
+class ReceiverFirst(OnOnePort):
+    def test_it_is_silent_until_the_next_sender_starts_and_can_go_back(self) -> None:
+        with tone(0x11, self.leg):
+            first = self.join("speaker", self.leg, self.sdp)
+            self.hear(0x11)
+            self.join("speaker", self.leg, self.sdp)
+            self.heard()  # what its socket still had
+            self.assertEqual(self.heard(), {0})
+            wait_until(lambda: "another sender's" in self.plant.fabric("why", "speaker").stdout, "it says why")
+            with tone(0x22, self.leg, source="127.0.0.2"):
                 self.hear(0x22)
                 self.assertNotIn(0x11, self.heard())
-                self.patch(self.receiver("speaker audio"), back)
+            self.assertNotIn(0x11, self.heard(), "it stands in for the next")
+            with tone(0x22, self.leg, source="127.0.0.2"):
+                self.ask("speaker", self.sdp, sender_id=first)
                 self.hear(0x11)
 
 
-class TwoOnAPort(Receiving):
+class DisconnectedFirst(OnOnePort):
+    def test_the_last_sender_never_plays_under_the_next_id(self) -> None:
+        with tone(0x11, self.leg):
+            self.join("speaker", self.leg, self.sdp)
+            self.hear(0x11)
+            source = f"/api/v1/sources?name={self.spare_of('speaker')}"
+            self.take("speaker", "cam1")
+            wait_until(lambda: self.plant.get(source)[0]["status"] == "absent", "the spare rests")
+            self.join("speaker", self.leg, self.sdp)
+            self.heard()
+            self.assertEqual(self.heard(), {0})
+            with tone(0x22, self.leg, source="127.0.0.2"):
+                self.hear(0x22)
+                self.assertNotIn(0x11, self.heard())
+
+
+class TwoOnAPort(OnOnePort):
     def setUp(self) -> None:
-        """The speaker is left on the later one, whose SDP has another offset."""
-        leg = self.leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        self.legs: dict[int, list[tuple[str, int]]] = {0x11: [leg], 0x22: []}
+        """The speaker is left on the later one, and the earlier goes on sending."""
+        super().setUp()
+        self.legs: dict[int, list[tuple[str, int]]] = {0x11: [self.leg], 0x22: []}
         self.enterContext(self.sent(0x11, "127.0.0.1"))
         self.enterContext(self.sent(0x22, "127.0.0.2"))
-        self.join("speaker", leg, sdp)
+        self.join("speaker", self.leg, self.sdp)
         self.hear(0x11)
-        self.take("single", self.spare_of("speaker"))
-        self.legs[0x22].append(leg)
-        self.join("speaker", leg, sdp + "a=mediaclk:direct=963214424\n")
+        self.join("speaker", self.leg, self.sdp + "a=mediaclk:direct=963214424\n")
+        self.legs[0x22].append(self.leg)
         self.hear(0x22)
 
     def sent(self, byte: int, source: str) -> Any:
         payload = bytes([byte]) * 1152
         return sending(250, lambda n: [(rtp(101, n, 192 * n, payload), to) for to in self.legs[byte]], source)
-
-
-class UnlikeFiles(TwoOnAPort):
-    def test_the_first_does_not_stand_in_for_the_second(self) -> None:
-        self.legs[0x22].clear()
-        self.assertNotIn(0x11, self.heard() | self.heard())
-
-
-class ReceiverFirst(Receiving):
-    def test_the_next_sender_plays_once_it_starts(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        with tone(0x11, leg):
-            self.join("speaker", leg, sdp)
-            self.hear(0x11)
-            self.join("speaker", leg, sdp)
-            self.heard()
-            self.hear(0x11)
-            with tone(0x22, leg, source="127.0.0.2"):
-                self.heard()
-                self.assertNotIn(0x11, self.heard(), "the last sender plays on")
-                self.hear(0x22)
-            self.assertNotIn(0x11, self.heard(), "it stands in for the next")
-
-    def test_one_that_went_back_meanwhile_keeps_the_first(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        with tone_and_rival(0x55, 0x66, leg) as start_rival:
-            first = self.join("speaker", leg, sdp)
-            self.hear(0x55)
-            self.join("speaker", leg, sdp)
-            self.heard()
-            self.hear(0x55)
-            self.patch(self.receiver("speaker audio"), with_file(sdp, sender_id=first, activation=NOW))
-            self.heard()
-            self.hear(0x55)
-            start_rival()
-            self.assertNotIn(0x66, self.heard())
-
-    def test_a_lone_sender_plays_on_under_a_new_id_after_a_stray_and_a_restart(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        with tone(0x33, leg):
-            self.join("speaker", leg, sdp)
-            self.hear(0x33)
-            self.join("speaker", leg, sdp)
-            self.heard()
-            self.hear(0x33)
-            with listener() as udp:
-                udp.sendto(rtp(101, 0, 0, bytes(1152)), leg)
-            self.heard()
-            self.hear(0x33)
-        with tone(0x44, leg):
-            self.hear(0x44)
-
-
-class DisconnectedFirst(Receiving):
-    @known_issue("the last sender plays on")
-    def test_known_issue_the_next_sender_plays_once_it_starts(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        with tone(0x11, leg):
-            self.join("speaker", leg, sdp)
-            self.hear(0x11)
-            source = f"/api/v1/sources?name={self.spare_of('speaker')}"
-            self.take("speaker", "cam1")
-            wait_until(lambda: self.plant.get(source)[0]["status"] == "absent", "the spare rests")
-            self.join("speaker", leg, sdp)
-            self.hear(0x11)
-            with tone(0x22, leg, source="127.0.0.2"):
-                self.heard()
-                for _ in range(10):
-                    self.assertNotIn(0x11, self.heard(), "the last sender plays on")
-
-
-class MovedBesideAnIdleId(Receiving):
-    def test_a_sender_keeps_its_id_on_a_new_source_port(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        before, after = [leg], [leg][:0]
-
-        def sent(legs: list[tuple[str, int]]) -> Any:
-            return sending(250, lambda n: [(rtp(101, n, 192 * n, bytes([0x11]) * 1152), to) for to in legs])
-
-        with sent(before), sent(after):
-            self.join("speaker", leg, sdp)
-            self.hear(0x11)
-            self.take("single", self.spare_of("speaker"))
-            self.join("speaker", leg, sdp)
-            after.append(before.pop())
-            self.heard()
-            self.assertNotIn(0x11, self.heard() | self.heard(), "it plays as the other")
-            self.take("speaker", self.spare_of("single"))
-            self.hear(0x11)
-
-
-class Restarting(Receiving):
-    def restart_beside(self, named: bool, idle: str = "speaker") -> None:
-        """That destination is left on the idle id, and the sender on 0x22."""
-        leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        with tone(0x11, leg):
-            self.join("speaker", leg, sdp)
-            self.hear(0x11)
-            self.first = self.spare_of("speaker")
-            self.take("single", self.first)
-            self.join(idle, leg, audio_sdp(leg) if named else sdp)
-            self.heard()
-        rest = bytes([0, 0, 0, 8]) + bytes([0x22]) * 1152  # from the SSRC on
-        self.enterContext(sending(250, lambda n: [(rtp(101, n, 192 * n, b"")[:8] + rest, leg)]))
-
-
-class RestartedBesideAnIdleId(Restarting):
-    def test_it_plays_on_if_the_sdps_differ(self) -> None:
-        self.restart_beside(named=True, idle="single")
-        self.hear(0x22)
-
-
-class RestartedAsAnIdGoes(Restarting):
-    def test_it_plays_on(self) -> None:
-        self.restart_beside(named=True)
-        self.take("speaker", self.first)
-        self.heard()
-        self.hear(0x22)
-
-
-class RestartedAsAnIdleId(Restarting):
-    @known_issue("it plays as the other")
-    def test_known_issue_the_idle_id_stays_silent(self) -> None:
-        self.restart_beside(named=False)
-        for _ in range(10):
-            self.assertNotIn(0x22, self.heard(), "it plays as the other")
-
-
-class NamedHost(Receiving):
-    def test_it_gets_its_sender_though_that_stood_in_for_another(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        with tone(0x11, leg):
-            self.join("speaker", leg, audio_sdp(leg).split("a=source-filter")[0])
-            self.hear(0x11)
-            first = self.spare_of("speaker")
-            self.take("single", first)
-        with tone(0x22, leg, source="127.0.0.2"):
-            self.hear(0x22)
-            self.join("speaker", leg, audio_sdp(leg, source="127.0.0.2"))
-            self.heard()
-            self.hear(0x22)
-            self.take("speaker", first)
-            with tone(0x11, leg):
-                self.hear(0x11)
 
 
 class GroupUnderTwoIds(Receiving):
@@ -433,50 +308,17 @@ class TwoOnAPortCrash(TwoOnAPort):
         self.hear(0x22)
 
 
-class EarlierSender(Receiving):
-    def test_it_plays_again_though_its_successors_spare_had_heard_it_first(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        legs = [leg]
-        with sending(250, lambda n: [(rtp(101, n, 192 * n, bytes([0x11]) * 1152), each) for each in legs]):
-            self.join("speaker", leg, sdp)
+class RenamedSender(OnOnePort):
+    def test_it_plays_once_it_is_connected_with_no_id(self) -> None:
+        with tone(0x11, self.leg):
+            self.join("speaker", self.leg)
             self.hear(0x11)
-            legs.clear()
-            with tone(0x22, leg, source="127.0.0.2"):
-                self.hear(0x22)
-                self.heard()
-                legs.append(leg)
-                self.join("speaker", leg, sdp)
-                self.hear(0x11)
-
-
-class RenamedSender(Receiving):
-    def test_it_plays_under_its_new_id_until_that_has_a_stream_of_its_own(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        with tone(0x11, leg):
-            self.join("single", leg)
-            first = self.spare_of("single")
-            self.plant.wait_for("single", audio=first)
-            self.join("speaker", leg)
+            self.join("speaker", self.leg)
+            self.heard()
+            self.assertEqual(self.heard(), {0})
+            self.patch(self.receiver("speaker audio"), {"master_enable": False, "activation": NOW})
+            self.ask("speaker", audio_sdp(self.leg), sender_id=None)
             self.hear(0x11)
-            with tone(0x22, leg):
-                self.hear(0x22)
-                self.assertNotIn(0x11, self.heard())
-            self.assertNotIn(0x11, self.heard())
-            self.take("speaker", first)
-            self.hear(0x11)
-
-
-class RenamedFromAnyHost(Receiving):
-    @known_issue("it is silent")
-    def test_it_plays_under_its_new_id_while_another_receiver_has_the_old(self) -> None:
-        leg = ("127.0.0.1", free_port())
-        sdp = audio_sdp(leg).split("a=source-filter")[0]
-        with tone(0x11, leg):
-            self.join("single", leg, sdp)
-            self.plant.wait_for("single", audio=self.spare_of("single"))
-            self.join("speaker", leg, sdp)
-            self.assertIn(0x11, self.heard() | self.heard(), "it is silent")
 
 
 class EditingSalvos(Receiving):
@@ -621,7 +463,8 @@ class ActiveSender(Receiving):
             self.join("speaker", leg)
             spare = self.spare_of("speaker")
             self.take("speaker", "cam1")
-            self.join("single", leg)
+        with tone(0x22, leg, source="127.0.0.2"):
+            self.join("single", leg, audio_sdp(leg, source="127.0.0.2"))
             self.assertEqual(self.spare_of("single"), spare)
             self.take("speaker", spare)
             named = self.active("speaker")["sender_id"]
