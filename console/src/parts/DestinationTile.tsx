@@ -6,7 +6,8 @@ import { lockText, Padlock } from "./Locks";
 import { Shape } from "./Shape";
 
 export function DestinationTile({ destination }: { destination: Destination }): React.JSX.Element {
-  const { plant, rows, preset, records } = useSession();
+  const { plant, rows, preset, records, replicas } = useSession();
+  const barred = !replicas.operator.maySwitch(destination.name) && "You may not switch this.";
   const row = rows[destination.id];
   const lock = records.lock(destination.name);
   const next = preset.routes.get(destination.name);
@@ -14,9 +15,15 @@ export function DestinationTile({ destination }: { destination: Destination }): 
   const isBreakaway = route.includes(" · ");
   return (
     <div
-      className={classes("tile", isBreakaway && "breakaway")}
+      className={classes("tile", isBreakaway && "breakaway", barred && "forbidden")}
       data-name={destination.name}
-      title={[...new Set([destination.name, destination.label]), route, row?.reason, lock && lockText(lock)]
+      title={[
+        ...new Set([destination.name, destination.label]),
+        route,
+        row?.reason,
+        lock && lockText(lock),
+        barred,
+      ]
         .filter(Boolean)
         .join("\n")}
     >
