@@ -32,7 +32,7 @@ const NAMES = Object.keys(VIEWS) as (keyof typeof VIEWS)[];
 const KEYS = {
   "1 to 8": "Change the view",
   "D, S": "Search destinations, or sources",
-  Enter: "Pick the first match, and move on",
+  Enter: "Pick the one that is plainly meant, and move on",
   "Shift+Enter, Ctrl+A": "Select every destination found",
   "Arrows, Space": "Move in a list; add to the selection",
   "V, A, X": "Switch video, audio or data off and on, for a breakaway",

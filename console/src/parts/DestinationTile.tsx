@@ -12,9 +12,10 @@ export function DestinationTile({ destination }: { destination: Destination }): 
   const lock = records.lock(destination.name);
   const next = preset.routes.get(destination.name);
   const route = row ? routeText(plant, destination, row.active) : "";
+  const isBreakaway = route.includes(" · ");
   return (
     <div
-      className={classes("tile", barred && "forbidden")}
+      className={classes("tile", isBreakaway && "breakaway", barred && "forbidden")}
       data-name={destination.name}
       title={[
         ...new Set([destination.name, destination.label]),
@@ -30,9 +31,9 @@ export function DestinationTile({ destination }: { destination: Destination }): 
         <Shape status={row?.status ?? "stale"} />
         <b>{destination.name}</b>
       </div>
-      {!next && destination.label !== destination.name && <small>{destination.label}</small>}
+      {!next && !isBreakaway && destination.label !== destination.name && <small>{destination.label}</small>}
       <div>
-        <span>{route}</span>
+        <span className="route">{route}</span>
         {row && lostProtection(destination, row) && <em title="Protection lost">◖</em>}
         <Padlock lock={lock} />
       </div>

@@ -183,7 +183,8 @@ class Operations(WithConsole):
         since = {"id": "since", "routes": [{"destination": "mon2", "source": "cam1"}]}
         self.plant.post(since, {"From": "bo"})
         self.page.type("1", "u")
-        self.page.see("dialog", "It skips 1, such as mon2")
+        self.page.see("dialog", "It skips 1 destination")
+        self.page.see("dialog .skipped", "mon2")
         self.page.click("dialog .primary")
         self.plant.wait_for("mon1", video="cam1")
         self.assertEqual(self.plant.wanted()["mon2"]["video"], "cam1")
@@ -268,6 +269,26 @@ class Failures(WithConsole):
 
 
 class Demo(WithConsole):
+    def kill_the_leader(self) -> str:
+        """Reads who leads in the same turn of the page as the click, since the lead can move at any time."""
+        script = """
+        const having = (selector, text) =>
+          [...document.querySelectorAll(selector)].find((each) => each.textContent.includes(text));
+        const leader = having(".registry > span", "leads");
+        const button = having(".banner button:enabled", "Kill the leader");
+        if (!leader || !button) return "";
+        button.click();
+        return leader.textContent.slice(0, 4);
+        """
+        killed: list[str] = []
+
+        def clicked() -> bool:
+            killed.append(self.page.run(script))
+            return bool(killed[-1])
+
+        wait_until(clicked, "a replica leads")
+        return killed[-1]
+
     def test_the_plant_is_whole_again_after_every_button(self) -> None:
         self.open("map")
         self.page.see(".banner", "Simulated clocks")
@@ -278,8 +299,7 @@ class Demo(WithConsole):
         self.page.type("4")
         self.page.see(".alarms", "Protection lost")
 
-        leader = self.leader()
-        self.page.click(".banner button", "Kill the leader")
+        leader = self.kill_the_leader()
         self.page.see(".alarms", f"Process not answering{leader}")
         self.page.click(".banner button", "Step a clock")
         self.page.see(".notice", "Stepped the clock of in")
