@@ -128,9 +128,8 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
       continue;
     auto& [takes, steps] = levels[{id, level}];
     const std::size_t take = takes.size();
-    takes.push_back(
-        {source, first_frame_due(named, destination.rate, destination.link_offset), immediate, named,
-         replaced || ended != salvo.accepted.end()});
+    takes.push_back({source, first_frame_due(named, destination.rate, destination.link_offset), immediate,
+                     named, replaced || ended != salvo.accepted.end()});
     steps.push_back({Step::Kind::commit, salvo.sent, first.until, take});
     if (!immediate) steps.push_back({Step::Kind::come_due, due - kClockSlack, wanted_by, take});
     if (ended != salvo.accepted.end()) {

@@ -24,7 +24,9 @@ class Search {
       : first_source_(first_source), takes_(takes), steps_(steps) {}
 
   const Step* run() {
-    std::vector<State> open{{std::vector<bool>(steps_.size()), std::vector<Standing>(takes_.size()), {},
+    std::vector<State> open{{std::vector<bool>(steps_.size()),
+                             std::vector<Standing>(takes_.size()),
+                             {},
                              std::vector<std::size_t>(takes_.size())}};
     const Step* stuck = nullptr;
     while (!open.empty()) {

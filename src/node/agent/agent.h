@@ -182,46 +182,49 @@ class Agent final : public Switcher {
   AiredNote aired_;
   Arrivals arrivals_{media_};
   ArmedSalvos armed_{media_, channel_};
-  OpenSalvos open_{plant_, media_, channel_, [this](DestinationId id) -> auto& { return crosspoint(id); }};
-  std::vector<Line> lines_;
-  std::vector<Crosspoint> crosspoints_;
-  std::vector<Reported> reported_;
-  std::vector<std::uint32_t> to_refresh_;
-  std::size_t needing_new_frame_ = 0;
-  SteadyTime missed_at_;    // the latest of those
-  SteadyTime reported_at_;  // the last report of one
-  SteadyTime rested_at_;    // from the last report
+  OpenSalvos open_{plant_, media_, channel_, [this](DestinationId id) -> auto& {return crosspoint(id);
+}
+};  // namespace fabric
+std::vector<Line> lines_;
+std::vector<Crosspoint> crosspoints_;
+std::vector<Reported> reported_;
+std::vector<std::uint32_t> to_refresh_;
+std::size_t needing_new_frame_ = 0;
+SteadyTime missed_at_;    // the latest of those
+SteadyTime reported_at_;  // the last report of one
+SteadyTime rested_at_;    // from the last report
 
-  Pushes pushes_;
-  std::size_t work_ = 0;  // in this turn
-  std::ptrdiff_t awaiting_vouching_ = 0;
-  bool wants_whole_ = false;
+Pushes pushes_;
+std::size_t work_ = 0;  // in this turn
+std::ptrdiff_t awaiting_vouching_ = 0;
+bool wants_whole_ = false;
 
-  SettingsByKey settings_;
-  std::vector<FlowId> lent_;
-  std::vector<FlowId> busy_;
-  Together lent_together_;
-  Groups others_groups_;
-  AgentWatcher* watcher_ = nullptr;
+SettingsByKey settings_;
+std::vector<FlowId> lent_;
+std::vector<FlowId> busy_;
+Together lent_together_;
+Groups others_groups_;
+AgentWatcher* watcher_ = nullptr;
 
-  Era era_;
-  std::uint64_t asked_epoch_ = 0;  // the latest that has asked for its holdings, to adopt them
-  Headings headings_;
-  NewFrames new_frames_;
-  Revision revision_ = 0;
-  std::uint64_t sitting_ = 0;                      // of that revision
-  std::map<DestinationId, Revision> set_aside_;    // timelines that name what this edition lacks
-  std::pair<Revision, std::uint64_t> understood_;  // the revision and sitting from before the first of those
-  std::uint64_t report_number_ = 0;
-  SteadyTime played_at_;            // the latest frame of any destination
-  std::optional<PlantTime> dated_;  // when the last time was founded that had the registry's date
-  PlantTime late_before_;           // a frame that was due before this, and is written at that time, is late
-  bool locked_ = false;
-  bool nothing_stored_ = false;
+Era era_;
+std::uint64_t asked_epoch_ = 0;  // the latest that has asked for its holdings, to adopt them
+Headings headings_;
+NewFrames new_frames_;
+Revision revision_ = 0;
+std::uint64_t sitting_ = 0;                      // of that revision
+std::map<DestinationId, Revision> set_aside_;    // timelines that name what this edition lacks
+std::pair<Revision, std::uint64_t> understood_;  // the revision and sitting from before the first of those
+std::uint64_t report_number_ = 0;
+SteadyTime played_at_;            // the latest frame of any destination
+std::optional<PlantTime> dated_;  // when the last time was founded that had the registry's date
+PlantTime late_before_;           // a frame that was due before this, and is written at that time, is late
+bool locked_ = false;
+bool nothing_stored_ = false;
 
-  TakeCounts takes_;
-  std::uint64_t malformed_ = 0;
-  std::uint64_t other_plant_ = 0;
-};
+TakeCounts takes_;
+std::uint64_t malformed_ = 0;
+std::uint64_t other_plant_ = 0;
+}
+;
 
 }  // namespace fabric

@@ -40,7 +40,8 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
 void Crosspoint::update(Timeline timeline, PlantTime now) {
   if (timeline.revision <= timeline_.revision) return;
   for (const Take& held : std::span(timeline_.takes.data(), runs_.size())) {
-    if (held.is_open() && held.instant != PlantTime{}) hold_pick(timeline, held.key, held.instant, held.place);
+    if (held.is_open() && held.instant != PlantTime{})
+      hold_pick(timeline, held.key, held.instant, held.place);
   }
   replace_timeline(std::move(timeline), now);
 }

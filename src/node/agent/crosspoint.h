@@ -28,7 +28,7 @@ class Crosspoint {
   Crosspoint(DestinationId id, const Destination& spec, MediaAccess& media, TakeCounts& counts);
 
   void update(Timeline timeline, PlantTime now = {});
-  void accept_vouching(const pb::Timeline& older);  // a timely push wins, whichever comes first
+  void accept_vouching(const pb::Timeline& older);         // a timely push wins, whichever comes first
   void pick(SalvoKey key, PlantTime time, PlantTime now);  // of an open take
   void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue = {},
             bool armed = false);

@@ -28,8 +28,8 @@ void Crosspoint::report(pb::Report& report) const {
     // If the time has gone back since a cut, silence would not tell of it.
     const bool plain = run.state == TakeState::cut && run.frame == take.frame &&
                        run.due == due_at(spec_, run.frame) && !take.yields &&
-                       (!take.early || take.is_open()) &&
-                       take.frame < media_.next_frame(id_) && as_foretold(take, before, run.from, run.to);
+                       (!take.early || take.is_open()) && take.frame < media_.next_frame(id_) &&
+                       as_foretold(take, before, run.from, run.to);
     // The log folds a take that yields only if it changes nothing, whatever it did here.
     // Nor does it know yet where an open one belongs.
     const bool foretells = has_aired(run.state) && !take.yields && !take.is_open();

@@ -1,5 +1,5 @@
-// Holds a salvo back from the log until its nodes say that they have its media. It is for those that cannot be
-// open (see Picker), since they may yet be refused whole. Nothing here is stored: a new leader is sent the
+// Holds a salvo back from the log until its nodes say that they have its media. It is for those that cannot
+// be open (see Picker), since they may yet be refused whole. Nothing here is stored: a new leader is sent the
 // request again, and asks again.
 #pragma once
 
@@ -33,7 +33,7 @@ class Arming {
   // Whether a salvo for one of its destinations is being armed, or waits behind one that is.
   bool concerns(const SalvoRequest& request) const;
 
-  void call_off(SalvoKey key);                            // a cancel waits behind it
+  void call_off(SalvoKey key);  // a cancel waits behind it
   void on_ready(ProcessId node, const pb::Ready& ready);
 
   bool poll();  // returns whether any has stopped waiting since the last call

@@ -69,7 +69,8 @@ std::optional<Wait> CancelProposer::consider(const ForwardedRequest& forwarded, 
     entry.mutable_cancel()->set_kept_since(epoch_ns(context_.time()));
   name_part(*forwarded.request, *entry.mutable_cancel());
   entry.mutable_cancel()->set_near(
-      is_picked || handed_over || (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
+      is_picked || handed_over ||
+      (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
   if (record && entry.cancel().settings().empty() && is_for_nodes_to_stop(*record))
     entry.mutable_cancel()->set_near(true);
   if (salvo != nullptr && salvo->routes.empty())

@@ -36,8 +36,9 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
   Nanos way{0};
   for (const auto& [node, party] : salvo.parties) way = std::max(way, way_to(node));
   // By the steady clock, since the plant's time may go back.
-  salvo.last_call = context_.steady() + std::clamp<Nanos>(salvo.bound - context_.time() - way - timing::kLastCall,
-                                                          0ns, timing::kLongestOpen);
+  salvo.last_call =
+      context_.steady() +
+      std::clamp<Nanos>(salvo.bound - context_.time() - way - timing::kLastCall, 0ns, timing::kLongestOpen);
   return salvo;
 }
 
@@ -109,7 +110,8 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
     score_forecast(context_, salvo.forecast, node, ready);
     salvo.written = std::max(salvo.written, decode_time(ready.written()));
     // A stall may have held up the entry, or the answer. What both had is distance.
-    const Nanos back = now - decode_time(ready.sent()) - context_.transit.between(context_.self, node).value_or(0ns);
+    const Nanos back =
+        now - decode_time(ready.sent()) - context_.transit.between(context_.self, node).value_or(0ns);
     party.detour = std::min(decode_time(ready.asked()) - salvo.entry_at, back);
   }
   holds_pick ? name(key, salvo, held, !salvo.alone) : decide(key, salvo);
@@ -127,16 +129,17 @@ void Picker::decide(SalvoKey key, Salvo& salvo) {
   }
 }
 
-// As it is measured. The margin is at least enough for a follower's copy, in case the leader fails between two
-// nodes.
+// As it is measured. The margin is at least enough for a follower's copy, in case the leader fails between
+// two nodes.
 Nanos Picker::way_to(ProcessId node) const {
   Transit& transit = context_.transit;
   const Nanos least = transit.at_least(context_.self, node);
-  const Nanos direct =
-      std::max(transit.between(context_.self, node).value_or(0ns) - context_.lateness.in_hand(node) / 2, least);
+  const Nanos direct = std::max(
+      transit.between(context_.self, node).value_or(0ns) - context_.lateness.in_hand(node) / 2, least);
   std::optional<Nanos> longer;
   for (const ProcessId follower : context_.plant.replicas) {
-    if (follower == context_.self || !context_.log->hears(follower) || !transit.between(follower, node)) continue;
+    if (follower == context_.self || !context_.log->hears(follower) || !transit.between(follower, node))
+      continue;
     const Nanos by = transit.at_least(context_.self, follower) + transit.at_least(follower, node) - least;
     longer = std::min(longer.value_or(by), by);
   }

@@ -18,7 +18,8 @@ class Picker {
   Picker(Context& context, CutScheduler& frames, Proposals& proposals, std::function<void()> on_closed)
       : context_(context), frames_(frames), proposals_(proposals), on_closed_(std::move(on_closed)) {}
 
-  // For an open plan that is about to be proposed, and would otherwise have been given the `forecast` instant.
+  // For an open plan that is about to be proposed, and would otherwise have been given the `forecast`
+  // instant.
   void begin(const Plan& plan, PlantTime forecast);
   void forget(SalvoKey key);
 

@@ -96,7 +96,8 @@ void RequestTracker::confirm_resend(const std::shared_ptr<const SalvoRequest>& r
     if (!confirmed) return done(no_answer(request->id));
     const auto answer = answer_resend(context_, *request);
     if (answer->resent && answer->stopped.empty())
-      return open_.add(request->id, deadline, done, [this, request] { return answer_resend(context_, *request); });
+      return open_.add(request->id, deadline, done,
+                       [this, request] { return answer_resend(context_, *request); });
     if (!answer->resent || is_full()) return done(answer);
     // A lock's answer waits for the nodes, whichever sending it is to.
     stops_.add_lock(request, true, deadline, done);

@@ -109,9 +109,9 @@ std::span<const Take> Settler::finished_takes(DestinationId id) const {
     if (take.is_open()) first_open = std::min(first_open, take.opens);
   }
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
-    return first_open <= due_at(destination, take.place) || !stranded_.has_been_due(id, take) || !can_be_settled(reports_.of(id, take).state) ||
-           stops_.may_be_recalled(take.key) || amendments_.has(take.key) ||
-           first_withdrawn <= due_at(destination, take.frame);
+    return first_open <= due_at(destination, take.place) || !stranded_.has_been_due(id, take) ||
+           !can_be_settled(reports_.of(id, take).state) || stops_.may_be_recalled(take.key) ||
+           amendments_.has(take.key) || first_withdrawn <= due_at(destination, take.frame);
   });
   for (auto take = end; take != takes.begin();) {
     const ReportedTake reported = reports_.of(id, *--take);

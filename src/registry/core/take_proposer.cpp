@@ -95,7 +95,8 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
     return wait(under_way_.is_locking_any() ? entry : node);
   }
   if (!armed && can_open(*forwarded.request, plan) &&
-      (follows_open || (plan.armable && !plan.flooded && plan.wide) || should_arm(*forwarded.request, plan))) {
+      (follows_open || (plan.armable && !plan.flooded && plan.wide) ||
+       should_arm(*forwarded.request, plan))) {
     propose_open(forwarded, std::move(plan));
     return std::nullopt;
   }

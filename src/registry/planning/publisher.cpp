@@ -360,7 +360,8 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
         [&](const Take& take) { return is_late(destination, take); }, *timeline);
     for (pb::Take& sent : *timeline->mutable_takes()) {
       // A pick changes the frame in a heading.
-      const Revision headed = sent.entry() + (sent.immediate() && sent.reschedules() == 0 ? sent.named_by() : 0);
+      const Revision headed =
+          sent.entry() + (sent.immediate() && sent.reschedules() == 0 ? sent.named_by() : 0);
       if (headed > since && (salvos.empty() || salvos.back() != sent.key())) salvos.push_back(sent.key());
       const auto take = [&]() -> const Take& {
         return *context_.state.timeline(destination).find(sent.entry(), decode_frame(sent.place()));

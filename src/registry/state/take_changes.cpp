@@ -119,7 +119,8 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
       take->alone = false;
       take->early = take->place < frame;
       take->named_by = revision_;
-      bring_forward(timeline, record.entry, time, frame, [&](Take& earlier) { earlier.named_by = revision_; });
+      bring_forward(timeline, record.entry, time, frame,
+                    [&](Take& earlier) { earlier.named_by = revision_; });
     });
     if (!route.rescheduled) route.frame = frame;
   }

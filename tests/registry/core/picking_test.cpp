@@ -134,7 +134,8 @@ TEST_F(Picking, ALaterTakeTakesItsDestinationOverFromASalvoThatWaits) {
 }
 
 TEST_F(Picking, ACueAndAnOpenSalvoPlayInTheOrderOfTheirFrames) {
-  for (const auto& [cue_in, source, last] : {std::tuple(60ms, "east2", "east2"), std::tuple(260ms, "east3", "west2")}) {
+  for (const auto& [cue_in, source, last] :
+       {std::tuple(60ms, "east2", "east2"), std::tuple(260ms, "east3", "west2")}) {
     stall("out2", 140ms);
     const auto salvo = post(follower(), both(source));
     run(10ms);
