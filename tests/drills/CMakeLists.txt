@@ -66,7 +66,7 @@ add_test(NAME drills.advised-offsets COMMAND ${advised} --seeds 6 --seconds 120)
 add_test(NAME drills.KnownIssue.advised-offset COMMAND ${must_fail} "which lost [1-9]" ${advised} --first 211 --seeds 1)
 
 # Takes on rough networks, cut short to 30 big salvos.
-foreach(name lossy-long-link lossy-planes stalling-nodes)
+foreach(name lossy-long-link lossy-planes slow-spells stalling-nodes)
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate --seconds 24)
 endforeach()
 add_test(NAME drills.KnownIssue.slow-room
