@@ -62,7 +62,7 @@ inline constexpr Nanos kPathPatience = 500ms;
 
 // Open salvos. One waits for its nodes as long as an armed one does.
 inline constexpr Nanos kReadyRepeat = 20ms;  // at first, and then doubled: a frame, which is all a loss costs
-inline constexpr Nanos kLastCall = 30ms;     // before its bound, the wait for a node ends
+inline constexpr Nanos kLastCall = 30ms;     // for a message about its bound, beyond the way
 inline constexpr Nanos kLongestOpen = 1500ms;  // its answer waits, and must come well within kRequestLife
 // A pick costs a second entry, so a forecast stands unless its margins are this much wider than a pick's.
 inline constexpr Nanos kWorthPicking = 8ms;

@@ -35,10 +35,11 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
   }
   Nanos way{0};
   for (const auto& [node, party] : salvo.parties) way = std::max(way, way_to(node));
+  // A lone node may pick until the bound, and its word must then come back. Others must hear by the bound.
+  const PlantTime last_call = salvo.bound + (alone ? 1 : -1) * (way + timing::kLastCall);
   // By the steady clock, since the plant's time may go back.
   salvo.last_call =
-      context_.steady() +
-      std::clamp<Nanos>(salvo.bound - context_.time() - way - timing::kLastCall, 0ns, timing::kLongestOpen);
+      context_.steady() + std::clamp<Nanos>(last_call - context_.time(), 0ns, timing::kRequestLife);
   return salvo;
 }
 

@@ -84,9 +84,9 @@ void CutScheduler::weigh_forecast(const Parties& parties, const Steps& steps, Pl
     way = std::max(way, context_.transit.between(context_.self, node).value_or(0ns));
   }
   plan.alone = parties.size() == 1;
-  plan.expected = std::max(std::max(steps.entry, steps.media) + delay, plan.in_order);
   const Nanos picking = plan.alone ? 0ns : 2 * way + delay + timing::kNoise;
-  plan.wide = cut - frame_period(plant_.house_rate) >= plan.expected + picking + timing::kWorthPicking;
+  plan.expected = std::max(std::max(steps.entry, steps.media) + delay, plan.in_order) + picking;
+  plan.wide = cut - frame_period(plant_.house_rate) >= plan.expected + timing::kWorthPicking;
 }
 
 void CutScheduler::open(Plan& plan, PlantTime fetched_for, PlantTime after) const {
