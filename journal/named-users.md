@@ -22,6 +22,9 @@ So a request carries only its `Caller`, and the leader calls `within_rights` (`r
 - A cancel's entry names only an id, and the ledger, the recorder and the publisher all act on it. So the first replica judges it after a confirmed read, which costs a named user's cancel one round trip.
 - IS-05's staged values never reach the registry, so the node checks the destination too.
 
+Matching 500 routes against three patterns at each end took 0.44, 0.45 and 0.54 ms of CPU in three runs of a bare loop (Clang -O1, on a busy machine). A limited user's salvo pays that twice.
+Shared tokens and users with no patterns match nothing. Take times were not measured.
+
 ## Ways round a limit that reading the code found
 
 | Way | Rule |

@@ -54,7 +54,7 @@ set_tests_properties(cli.Status PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabr
 
 add_test(NAME cli.Users COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/users.py)
 set_tests_properties(cli.Users PROPERTIES TIMEOUT 300
-  ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/panels")
+  ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/panels:${PROJECT_SOURCE_DIR}/tests/web/nmos_registry")
 
 add_test(NAME cli.Monitoring COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/monitoring.py)
 set_tests_properties(cli.Monitoring PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)

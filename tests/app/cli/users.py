@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+import devices
 from panel_clients import Videohub
 from running_plant import FABRIC, PATIENCE_S, PLANT_FILE, RunningPlant, check_reply, wait_until
 
@@ -152,6 +153,28 @@ class Users(unittest.TestCase):
         hub.until("VIDEO OUTPUT ROUTING:", "3 2")
         self.assertEqual(self.wanted("mon1"), "cam1")
         self.assertIn("Videohub panel 127.0.0.2 at desk", self.fabric("viewer", 0, "history"))
+
+    def test_limits_hold_for_a_third_partys_receivers(self) -> None:
+        node = devices.node("booth")
+        box = devices.device(node)
+        mine, theirs = devices.receiver("speaker", box), devices.receiver("tannoy", box)
+        for kind, data in (("node", node), ("device", box), ("receiver", mine), ("receiver", theirs)):
+            body = {"type": kind, "data": data}
+            self.assertEqual(self.ask("ada", "POST", devices.REGISTRATION + "/resource", body)[0], 201)
+        # The second pattern fits the other's id, as one could by chance.
+        self.fabric("admin", 0, "enrol", "sam", "--destinations", f"speak*,{theirs['id'][:2]}*")
+        for destination, source, status in (
+            ("speaker", "cam2", 200),
+            ("speaker", "cam3", 403),
+            ("tannoy", "cam2", 403),
+            (theirs["id"], "cam2", 403),
+        ):
+            self.ask("ada", "POST", f"{devices.REGISTRATION}/health/nodes/{node['id']}")
+            salvo = {"dry_run": True, "routes": [{"destination": destination, "source": source}]}
+            answer = self.ask("sam", "POST", "/api/v1/salvos", salvo)
+            self.assertEqual((answer[0], answer[1]["rejected"]), (status, int(status != 200)), answer)
+        self.fabric("sam", 0, "lock", "speaker", "--reason", "mine")
+        self.assertIn("may not switch", self.fabric("sam", 4, "lock", "tannoy", "--reason", "mine"))
 
     def test_a_revocation_reaches_every_process_and_outlasts_a_restore(self) -> None:
         backup = self.folder / "backup.json"
