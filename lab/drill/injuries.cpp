@@ -1,5 +1,7 @@
 #include "lab/drill/injuries.h"
 
+#include "control/timing.h"
+
 namespace fabric::lab {
 namespace {
 
@@ -76,6 +78,12 @@ std::vector<FaultNote> notes_on(const Plant& plant, const Fault& fault) {
                .hindered = fault.targets}};
     case FaultKind::control_replay:
       return {};  // it excuses nothing
+    case FaultKind::direct_cut:
+      // Likewise a cut of no links, until a node's second report after it has gone by the links.
+      return {{.kind = Kind::cut,
+               .from = fault.start,
+               .until = std::min(fault.end, fault.start + timing::kLease),
+               .hindered = both_sides(fault)}};
     case FaultKind::down:
       return note(Kind::down, fault.targets);
     case FaultKind::clock_step:

@@ -11,7 +11,7 @@
 namespace fabric::lab {
 
 struct Arrival {
-  enum class Kind : std::uint8_t { trunk, clock, control };
+  enum class Kind : std::uint8_t { trunk, clock, control, detoured };
 
   TrueTime at;
   Kind kind = Kind::trunk;

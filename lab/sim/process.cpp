@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/io/detour.h"
 #include "base/io/sabotage.h"
 #include "base/wire/by_kernel.h"
 #include "control/control.pb.h"
@@ -193,6 +194,9 @@ void SimulatedProcess::deliver(const Arrival& arrival, LocalTime now) {
       charge(cost::kClock.each);
       return machine.on_clock(now, arrival.from, arrival.bytes, oscillator_.read(arrival.at));
     case Arrival::Kind::control:
+      if (Detour* way = detour()) way->note_way(arrival.from, false);
+      [[fallthrough]];
+    case Arrival::Kind::detoured:
       charge(cost::kControlReceived.of(arrival.bytes.size()));
       return machine.on_control(now, arrival.from,
                                 {reinterpret_cast<const char*>(arrival.bytes.data()), arrival.bytes.size()});
@@ -318,6 +322,9 @@ void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t toke
 void SimulatedProcess::send_control(ProcessId to, std::string message) {
   if (!on_air_) return;
   charge(cost::kControlSent.of(message.size()));
+  if (Detour* way = detour();
+      way != nullptr && (faults_.finds_stall(to, world_.now()) || way->is_wanted_by(to)))
+    way->carry(to, Delivery::reliable, message);
   SimulatedProcess* peer = world_.process(to);
   if (peer == nullptr) return;
   const auto passage = peer->faults_.pass_control(self_, working_time());
@@ -334,6 +341,23 @@ void SimulatedProcess::send_control(ProcessId to, std::string message) {
   if (passage->again_at)
     peer->receive({at + (*passage->again_at - passage->at), Arrival::Kind::control, self_, 0, bytes, text},
                   true);
+}
+
+void SimulatedProcess::send_urgent(ProcessId to, std::string message) {
+  if (Detour* way = detour(); way != nullptr && on_air_ && message.size() <= kMaxUrgentBytes)
+    way->carry(to, Delivery::urgent, message);
+  send_control(to, std::move(message));
+}
+
+void SimulatedProcess::on_detoured(ProcessId from, Delivery delivery, std::string_view bytes) {
+  const auto passage = faults_.pass_detoured(from, world_.now());
+  if (!on_air_ || !passage) return;
+  if (Detour* way = detour(); way != nullptr && delivery == Delivery::reliable) way->note_way(from, true);
+  const auto copy = copy_of({reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()});
+  // The process is awake, and takes it in this turn unless a fault holds it.
+  for (const std::optional<TrueTime>& at : {std::optional{passage->at}, passage->again_at}) {
+    if (at) waking_.put({*at, Arrival::Kind::detoured, from, 0, {copy.get(), bytes.size()}, copy});
+  }
 }
 
 double SimulatedProcess::cpu_share() const { return world_.cpu_share(self_); }

@@ -43,6 +43,8 @@ class SimulatedProcess final : public Io {
   KernelOffer renew_kernel_forwarding(Nanos lease) override;
   void send_clock(PortId port, Bytes message, std::uint32_t token) override;
   void send_control(ProcessId to, std::string message) override;
+  void send_urgent(ProcessId to, std::string message) override;
+  void on_detoured(ProcessId from, Delivery delivery, std::string_view bytes) override;
   EdgeSocket open_edge(const std::string& /*address*/, std::uint16_t /*port*/) override { return edges_++; }
   EdgeSocket listen_edge(const EdgePort& at) override { return listening_on_[at.port] = edges_++; }
   void close_edge(EdgeSocket socket) override {
@@ -94,6 +96,7 @@ class SimulatedProcess final : public Io {
 
   RunningRole start_role(const Plant& plant, LocalTime now);
   Machine& machine();
+  Detour* detour() { return role_.machine ? machine().detour() : nullptr; }
   void run_successor(TrueTime now);
   void transmit(TrueTime sent, PortId port, Lane lane, Datagrams datagrams);
   void receive_by_kernel(Arrival arrival);

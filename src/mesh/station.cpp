@@ -29,6 +29,7 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       paths_(plant),
       trunks_(plant, self, io, now),
       link_states_(plant, self, paths_, trunks_, now),
+      courier_(plant, self, paths_, trunks_, now),
       joins_(plant, self, paths_, trunks_),
       forwarder_(plant, self, paths_, trunks_, joins_, now),
       slots_(plant, self, io, paths_, trunks_),
@@ -61,6 +62,7 @@ void Station::take_edition(LocalTime now, const Plant& plant) {
   paths_.take_edition(plant);
   trunks_.take_edition(plant, self_);
   link_states_.take_edition(now, plant);
+  courier_.take_edition(plant);
   joins_.take_edition(plant);
   forwarder_.take_edition(now, plant);
   slots_.take_edition(plant);
@@ -107,6 +109,9 @@ bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
     link_states_.heard_stranger(now, port);
     return true;
   }
+  // Its sequence number must not make a join or hello that it has overtaken look stale.
+  for (const wire::Parcel& parcel : message_.parcels()) courier_.on_parcel(now, port, parcel);
+  if (!message_.parcels().empty()) return true;
   if (message_.has_hello()) {
     link_states_.on_hello(now, port, message_.hello());
     slots_.on_hello(now, port, message_.hello());
@@ -149,6 +154,7 @@ void Station::on_cue(LocalTime now, PortId port, wire::Cue cue) {
 
 LocalTime Station::poll(LocalTime now) {
   stalls_.begin_turn(now);
+  courier_.poll(now);  // first, since the rest of a turn can take milliseconds
   link_states_.set_strain(gauge_.begin_turn(now, io_.cpu_share(), io_.kernel_share()));
   if (gauge_.take_recovery() || gauge_.is_starting_up()) stalls_ = {};
   // An oscillator that has stepped back must not silence the process for the length of the step.
@@ -164,6 +170,7 @@ LocalTime Station::poll(LocalTime now) {
   if (tick) ticked_ = now;
   anyway_ = next_wake(now, time);
   LocalTime wake = work(now, tick);
+  wake = std::min(wake, courier_.poll(now));
   follow_kernel(now);
   joins_.flush(now);
   hurries_.poll(now);
@@ -250,6 +257,7 @@ void Station::count(const CounterSink& sink) const {
   gauge_.count(sink);
   clock_.count(sink);
   trunks_.count(sink);
+  courier_.count(sink);
   slots_.count(sink);
   sink("appointments", appointments_.size());
   sink("turns_overdue", appointments_.overdue());

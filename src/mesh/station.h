@@ -3,6 +3,7 @@
 
 #include "base/time/stalls.h"
 #include "clock/clock.h"
+#include "mesh/courier.h"
 #include "mesh/forwarder.h"
 #include "mesh/hurries.h"
 #include "mesh/link_states.h"
@@ -19,6 +20,7 @@ class Station : public Machine {
   void on_clock_sent(PortId port, std::uint32_t token, LocalTime left) final;
   void on_clock_rank_fault(LocalTime now, std::uint8_t priority, bool insist) final;
   void pass_on() final { trunks_.big().hand_off(); }
+  Detour* detour() final { return &courier_; }
   LocalTime poll(LocalTime now) final;
 
   // Moves on to a later edition, which lives until the next.
@@ -136,6 +138,7 @@ class Station : public Machine {
   Paths paths_;
   Trunks trunks_;
   LinkStates link_states_;
+  Courier courier_;
   Joins joins_;
   Forwarder forwarder_;
   Slots slots_;

@@ -45,6 +45,15 @@ Plane plane_of_port(const Process& node, const std::string& address, Plane plane
                                                                                               : Plane::red;
 }
 
+bool has_direct_way(const Plant& plant, ProcessId a, ProcessId b) {
+  return !plant.processes[a].dials && !plant.processes[b].dials;
+}
+
+bool connects_to(const Plant& plant, ProcessId from, ProcessId to) {
+  return plant.processes[to].role == Role::registry && has_direct_way(plant, from, to) &&
+         (plant.processes[from].role != Role::registry || from > to);
+}
+
 Interface interface_on(const Process& process, const Link& link) {
   if (link.planes.red == link.planes.blue) return interface_at(process, process.address);
   return interface_in(process, link.planes.red ? Plane::red : Plane::blue);

@@ -29,6 +29,12 @@ inline std::string address_of_leg(const Process& node, std::size_t leg) {
 // and the address is a group's, since each network has its own groups.
 Plane plane_of_port(const Process& node, const std::string& address, Plane plane);
 
+// Whether the two can have a control connection. If not, their messages go by the plant's links.
+bool has_direct_way(const Plant& plant, ProcessId a, ProcessId b);
+
+// Which end makes it. Everyone dials the replicas, and of two replicas the later dials the earlier.
+bool connects_to(const Plant& plant, ProcessId from, ProcessId to);
+
 // A link in one plane uses that plane's. One in both uses the process's `address`.
 Interface interface_on(const Process& process, const Link& link);
 

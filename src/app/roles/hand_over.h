@@ -52,6 +52,7 @@ class NodeFront : public Machine {
   void on_control(LocalTime now, ProcessId from, std::string_view message) override {
     node_.on_control(now, from, message);
   }
+  Detour* detour() override { return node_.detour(); }
   void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from) override {
     node_.on_edge(arrived, socket, packet, from);
   }

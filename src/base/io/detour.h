@@ -15,7 +15,9 @@ class Detour {
  public:
   virtual ~Detour() = default;
 
-  // The bytes come out at the other end's Io::on_detoured. They are dropped if no way is up.
+  virtual bool reaches(ProcessId peer) = 0;
+
+  // The bytes come out at the other end's Io::on_detoured. They are dropped unless it reaches that end.
   virtual void carry(ProcessId to, Delivery delivery, std::string bytes) = 0;
 
   // A replica answers a process by the way that it last heard from it, since that end finds a stall first.

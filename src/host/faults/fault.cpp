@@ -12,9 +12,10 @@
 namespace fabric {
 namespace {
 
-constexpr std::string_view kKindNames[] = {
-    "link_cut",   "link_impair", "partition", "control_delay", "control_replay", "down",      "clock_step",
-    "clock_rate", "clock_rank",  "host_step", "host_unsync",   "disk_slow",      "disk_full", "essence_loss"};
+constexpr std::string_view kKindNames[] = {"link_cut",       "link_impair", "partition",   "control_delay",
+                                           "control_replay", "direct_cut",  "down",        "clock_step",
+                                           "clock_rate",     "clock_rank",  "host_step",   "host_unsync",
+                                           "disk_slow",      "disk_full",   "essence_loss"};
 constexpr std::int64_t kLargest = std::numeric_limits<std::int64_t>::max();
 constexpr double kLeastShare = 0.0001;
 constexpr double kLargestPpm = 1000;

@@ -17,6 +17,7 @@ enum class FaultKind : std::uint8_t {
   partition,       // those links and all control messages, or with `control_only` just the messages
   control_delay,   // control messages take `amount` longer
   control_replay,  // each control message comes again, `amount` later
+  direct_cut,      // of their control connections, as when the hosts' route fails; the links are spared
   // On `targets`.
   down,          // dead or paused, so that no control path leads through them
   clock_step,    // by `amount`, and back at the end

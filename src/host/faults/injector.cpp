@@ -5,8 +5,10 @@
 #include <cmath>
 #include <stdexcept>
 
+#include "base/io/detour.h"
 #include "host/oscillator/oscillator.h"
 #include "plant/cheapest.h"
+#include "plant/networks.h"
 
 namespace fabric {
 namespace {
@@ -178,6 +180,7 @@ std::optional<ControlPassage> FaultInjector::pass_control(ProcessId from, TrueTi
   if (sent >= ways_until_) refresh(sent);
   if (from >= plant_->processes.size()) return {};
   if (plant_->processes[from].removed) return ControlPassage{sent};  // so that it can be told
+  if (!has_direct_way(*plant_, from, self_) || cuts_direct(from, sent)) return {};
   if (hops_.empty()) find_control_paths(sent);
 
   TrueTime at = sent;
@@ -193,15 +196,48 @@ std::optional<ControlPassage> FaultInjector::pass_control(ProcessId from, TrueTi
     here = hop->next;
   }
 
+  std::optional<ControlPassage> passage = pass_detoured(from, sent);
+  if (!passage) return {};
+  last_control_[from] = std::max(last_control_[from], passage->at + (at - sent));
+  const Nanos later = last_control_[from] - passage->at;
+  passage->at += later;
+  if (passage->again_at) *passage->again_at += later;
+  return passage;
+}
+
+std::optional<ControlPassage> FaultInjector::pass_detoured(ProcessId from, TrueTime came) const {
+  TrueTime at = came;
   std::optional<Nanos> replay;
   for (const auto& [fault, acted] : faults_) {
-    if (fault.kind >= FaultKind::down || !fault.active(sent) || !fault.covers(from, self_)) continue;
+    if (fault.kind >= FaultKind::down || !fault.active(came) || !fault.covers(from, self_)) continue;
     if (fault.kind == FaultKind::partition) return {};
     if (fault.kind == FaultKind::control_delay) at += fault.amount;
     if (fault.kind == FaultKind::control_replay) replay = fault.amount;
   }
-  at = last_control_[from] = std::max(last_control_[from], at);
   return ControlPassage{at, replay ? std::optional{at + *replay} : std::nullopt};
+}
+
+// A connection needs both ways, for its acknowledgements.
+bool FaultInjector::cuts_direct(ProcessId peer, TrueTime now) const {
+  return std::ranges::any_of(faults_, [&](const Held& held) {
+    return held.fault.kind == FaultKind::direct_cut && held.fault.active(now) &&
+           (held.fault.covers(peer, self_) || held.fault.covers(self_, peer));
+  });
+}
+
+bool FaultInjector::finds_stall(ProcessId to, TrueTime now) {
+  if (to >= plant_->processes.size()) return false;
+  if (!has_direct_way(*plant_, self_, to)) return true;
+  if (!cuts_direct(to, now)) {
+    unanswered_since_.erase(to);
+    return false;
+  }
+  if (now >= ways_until_) refresh(now);
+  if (hops_.empty()) find_control_paths(now);
+  Nanos round_trip{0};
+  for (ProcessId here = to; hops_[here]; here = hops_[here]->next)
+    round_trip += 2 * ways_[hops_[here]->way].impairment.delay;
+  return now - unanswered_since_.try_emplace(to, now).first->second > kStalledAfter + round_trip;
 }
 
 void FaultInjector::act(const Fault& fault, bool on, TrueTime now, Oscillator& oscillator,

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bit>
+#include <map>
 #include <optional>
 
 #include "base/io/io.h"
@@ -44,6 +45,11 @@ class FaultInjector {
   Passage pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams, std::size_t bytes = 0,
                TrueTime* own_last = nullptr);
   std::optional<ControlPassage> pass_control(ProcessId from, TrueTime sent);  // none: dropped
+  // For one that has come by the links, which have done their part to it already.
+  std::optional<ControlPassage> pass_detoured(ProcessId from, TrueTime came) const;
+
+  // For each message that this process sends: whether it would have found the direct way to be of no use.
+  bool finds_stall(ProcessId to, TrueTime now);
 
   // Whether what comes by that port is unharmed, and no fault that is held will harm it.
   bool spares(PortId port, TrueTime now);
@@ -79,6 +85,7 @@ class FaultInjector {
   };
 
   std::size_t way_from(ProcessId from, LinkId link) const;
+  bool cuts_direct(ProcessId peer, TrueTime now) const;
   void refresh(TrueTime now);
   void find_control_paths(TrueTime now);
   TrueTime queue_for(PortId port, TrueTime sent, double bytes);
@@ -98,6 +105,7 @@ class FaultInjector {
   std::vector<Inlet> inlets_;             // by port
   std::vector<TrueTime> busy_until_;      // by port
   std::vector<TrueTime> last_control_;
+  std::map<ProcessId, TrueTime> unanswered_since_;  // by peer, while its direct way is cut
 };
 
 inline std::size_t count_of(Datagrams batch) {

@@ -1,10 +1,13 @@
 #include "host/runtime/control_connection.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/write.hpp>
 
+#include "base/io/detour.h"
 #include "host/runtime/control_frame.h"
 #include "host/runtime/timing.h"
 
@@ -66,6 +69,20 @@ void ControlConnection::begin(error_code error) {
   if (error) return close();
   flush();
   read();
+}
+
+bool ControlConnection::finds_stall(TrueTime now) {
+  if (now - looked_ < kStalledAfter / 4) return stalled_;
+  looked_ = now;
+  const int socket = socket_.next_layer().native_handle();
+  int unacknowledged = 0;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (ioctl(socket, SIOCOUTQ, &unacknowledged) == 0 && unacknowledged > 0)
+    getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  awaited_since_ = std::max(awaited_since_, now - info.tcpi_last_ack_recv * 1ms);
+  // Where only this direction is cut, the peer's own resends pass for acknowledgements.
+  return stalled_ = info.tcpi_retransmits > 0 || now - awaited_since_ > kStalledAfter + info.tcpi_rtt * 1us;
 }
 
 bool ControlConnection::queue(TrueTime sent, const std::string& message) {

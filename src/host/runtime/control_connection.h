@@ -31,6 +31,11 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   void dial(const boost::asio::ip::tcp::endpoint& to, const std::string& greeting);
   void trust();
   bool is_still_trusted() { return socket_.is_still_trusted(); }
+  ssl_st* session() { return socket_.session(); }
+
+  // Ask before each message. It is the peer's kernel that acknowledges, so a busy peer is no stall.
+  bool finds_stall(TrueTime now);
+  bool had_stalled() const { return stalled_; }
 
   // False if the message is too long or the peer too far behind. Nothing leaves before `flush`.
   bool queue(TrueTime sent, const std::string& message);
@@ -53,6 +58,9 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   Handlers handlers_;
   bool trusted_ = false;
   bool closed_ = false;
+  bool stalled_ = false;
+  TrueTime looked_;
+  TrueTime awaited_since_;  // an acknowledgement
   std::string input_;
   std::size_t filled_ = 0;
   std::string queued_;

@@ -1,5 +1,6 @@
 #include "host/runtime/control_inbox.h"
 
+#include "base/io/detour.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::runtime {
@@ -41,15 +42,26 @@ void ControlInbox::accept(ProcessId from, TrueTime sent, std::string message) {
       least == Nanos::max() ? sent : sent + least);
 }
 
+void ControlInbox::accept_detoured(ProcessId from, std::string message) {
+  if (weight_ > kMaxWeight) {
+    ++overflowed_;
+    return;
+  }
+  Message arrived{from, std::move(message), true};
+  weight_ += arrived.weight();
+  hold(true_now(), std::move(arrived));
+}
+
 void ControlInbox::hold(TrueTime sent, Message message) {
-  const std::optional<ControlPassage> passage = faults_.pass_control(message.from, sent);
+  const std::optional<ControlPassage> passage =
+      message.detoured ? faults_.pass_detoured(message.from, sent) : faults_.pass_control(message.from, sent);
   if (!passage) {
     weight_ -= message.weight();
     ++cut_off_;
     return;
   }
   std::atomic<Nanos>& least = senders_[message.from].least_delay;
-  least = std::min(least.load(), passage->at - sent);
+  if (!message.detoured) least = std::min(least.load(), passage->at - sent);
   if (passage->again_at) {
     weight_ += message.weight();
     held_.push(*passage->again_at, message);
@@ -60,6 +72,8 @@ void ControlInbox::hold(TrueTime sent, Message message) {
 void ControlInbox::deliver(TrueTime now, const std::function<LocalTime()>& local, Machine& machine) {
   held_.release(now, [&](TrueTime, const Message& message) {
     weight_ -= message.weight();
+    if (Detour* detour = machine.detour(); detour != nullptr && !message.detoured)
+      detour->note_way(message.from, false);
     machine.on_control(local(), message.from, message.bytes);
   });
 }

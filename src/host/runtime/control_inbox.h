@@ -21,6 +21,7 @@ class ControlInbox {
   // For the network's thread.
   void accept(ProcessId from, TrueTime sent, std::string message);
 
+  void accept_detoured(ProcessId from, std::string message);  // for the machine's
   void deliver(TrueTime now, const std::function<LocalTime()>& local, Machine& machine);
   TrueTime wake_by() const { return held_.next_due(); }
   void count(const CounterSink& sink) const;
@@ -29,6 +30,7 @@ class ControlInbox {
   struct Message {
     ProcessId from = 0;
     std::string bytes;
+    bool detoured = false;
 
     std::size_t weight() const { return sizeof(Message) + bytes.size(); }
   };

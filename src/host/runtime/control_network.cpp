@@ -10,12 +10,14 @@
 
 #include "base/io/lending_mutex.h"
 #include "host/runtime/control_connection.h"
+#include "host/runtime/control_detour.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/tenure.h"
 #include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 #include "host/runtime/worker.h"
 #include "host/runtime/worker_pool.h"
+#include "plant/networks.h"
 #include "plant/pedigree.h"
 #include "plant/record.h"
 
@@ -40,21 +42,17 @@ bool waited_too_long(TcpSocket& socket) {
   return info.tcpi_last_data_recv > kLongestWaitMs;
 }
 
-// Everyone dials the replicas. Of two replicas, the later dials the earlier.
-bool dials(const Plant& plant, ProcessId from, ProcessId to) {
-  return plant.processes[to].role == Role::registry &&
-         (plant.processes[from].role != Role::registry || from > to);
-}
-
 }  // namespace
 
 class ControlNetwork::Exchange {
  public:
-  Exchange(const Plant& plant, ProcessId self, PortLayout layout, security::Tls tls, Receiver receiver)
+  Exchange(const Plant& plant, ProcessId self, PortLayout layout, security::Tls tls, Receiver receiver,
+           ControlDetour* detour)
       : plant_(&plant),
         self_(self),
         layout_(std::move(layout)),
         tls_(std::move(tls)),
+        detour_(detour),
         receiver_(std::move(receiver)) {
     expect_peers();
     if (plant.processes[self].role == Role::registry) listen();
@@ -81,9 +79,11 @@ class ControlNetwork::Exchange {
     });
   }
 
-  void send(ProcessId to, std::string message) {
+  void post(std::function<void()> task) { asio::post(worker_.context(), std::move(task)); }
+
+  void send(ProcessId to, std::string message, bool detoured) {
     std::unique_lock lock(outbox_mutex_);
-    outbox_.push_back({to, true_now(), std::move(message)});
+    outbox_.push_back({to, true_now(), std::move(message), detoured});
     if (std::exchange(sending_, true)) return;
     lock.unlock();
     asio::post(worker_.context(), [this] { send_outbox(); });
@@ -110,12 +110,14 @@ class ControlNetwork::Exchange {
     ProcessId to = 0;
     TrueTime sent;
     std::string message;
+    bool detoured = false;
   };
 
   // Those that are removed too, since one that was away has yet to be told.
   void expect_peers() {
     for (ProcessId peer = connections_.size(); peer < plant_->processes.size(); ++peer) {
-      if (dials(*plant_, self_, peer) || dials(*plant_, peer, self_)) peers_[greeting(peer, self_)] = peer;
+      if (connects_to(*plant_, self_, peer) || connects_to(*plant_, peer, self_))
+        peers_[greeting(peer, self_)] = peer;
     }
     connections_.resize(plant_->processes.size());
   }
@@ -154,7 +156,7 @@ class ControlNetwork::Exchange {
 
   void dial_replicas(ProcessId from) {
     for (const ProcessId replica : plant_->replicas) {
-      if (replica >= from && dials(*plant_, self_, replica)) dial(replica);
+      if (replica >= from && connects_to(*plant_, self_, replica)) dial(replica);
     }
   }
 
@@ -165,6 +167,7 @@ class ControlNetwork::Exchange {
       if (const auto connection = connections_[peer]; connection && !connection->is_still_trusted())
         connection->close();
     }
+    if (version != checked && detour_ != nullptr) detour_->envelopes().drop_untrusted();
     if (const bool lapses = security::life_left(tls_) < kTimeToRenew; !lapses_.exchange(lapses) && lapses)
       spdlog::warn("the plant's certificate has under 30 days left: see `fabric credentials --renew`");
     after(timing::kTrustPeriod, [this, version] { watch_trust(version); });
@@ -197,7 +200,9 @@ class ControlNetwork::Exchange {
       } else if (connections_[**peer].get() == &connection) {
         spdlog::info("lost the control connection to {}", plant_->processes[**peer].name);
         connections_[**peer].reset();
-        if (is_replica(self_) && is_replica(**peer)) receiver_(**peer, true_now(), {});
+        // One that stalled says nothing of its process, which the detour may still reach.
+        if (is_replica(self_) && is_replica(**peer) && !connection.had_stalled())
+          receiver_(**peer, true_now(), {});
       }
       if (dialled) after(timing::kRedialTime, [this, to = *dialled] { dial(to); });
     };
@@ -209,7 +214,7 @@ class ControlNetwork::Exchange {
                                  std::optional<ProcessId> dialled) {
     const auto found = peers_.find(message);
     if (found == peers_.end() ||
-        (dialled ? found->second != *dialled : !dials(*plant_, found->second, self_))) {
+        (dialled ? found->second != *dialled : !connects_to(*plant_, found->second, self_))) {
       if (!std::exchange(warned_, true))
         spdlog::warn("refused a control connection: it is not from this plant file");
       connection.close();
@@ -219,6 +224,7 @@ class ControlNetwork::Exchange {
     --ungreeted_;
     ++made_;
     connection.trust();
+    if (tls_ && detour_ != nullptr) detour_->envelopes().admit(peer, connection.session(), true);
     if (const auto old = std::exchange(connections_[peer], connection.shared_from_this())) old->close();
     if (!dialled) connection.queue({}, greeting(self_, peer));
     connection.flush();
@@ -259,8 +265,11 @@ class ControlNetwork::Exchange {
   // A large salvo has hundreds of nodes, so helpers share the writes. This thread runs no handler meanwhile.
   void write(std::span<const Outgoing> messages) {
     std::vector<ControlConnection*> idle;
-    for (const auto& [to, sent, message] : messages) {
+    const TrueTime now = true_now();
+    for (const auto& [to, sent, message, detoured] : messages) {
       ControlConnection* connection = connections_[to].get();
+      if ((connection == nullptr || connection->finds_stall(now)) && !detoured && detour_ != nullptr)
+        detour_->send_soon(to, message);
       const bool was_idle = connection != nullptr && connection->is_idle();
       ++(connection == nullptr ? unconnected_ : connection->queue(sent, message) ? sent_ : overflowed_);
       if (was_idle && !connection->is_idle()) idle.push_back(connection);
@@ -274,6 +283,7 @@ class ControlNetwork::Exchange {
   ProcessId self_;
   PortLayout layout_;
   security::Tls tls_;
+  ControlDetour* detour_;
   Receiver receiver_;
   std::unordered_map<std::string, ProcessId> peers_;  // by greeting
   std::size_t ungreeted_ = 0;
@@ -293,8 +303,9 @@ class ControlNetwork::Exchange {
 };
 
 ControlNetwork::ControlNetwork(const Plant& plant, ProcessId self, const PortLayout& layout,
-                               security::Tls tls, Receiver receiver)
-    : exchange_(std::make_unique<Exchange>(plant, self, layout, std::move(tls), std::move(receiver))) {}
+                               security::Tls tls, Receiver receiver, ControlDetour* detour)
+    : exchange_(
+          std::make_unique<Exchange>(plant, self, layout, std::move(tls), std::move(receiver), detour)) {}
 
 ControlNetwork::~ControlNetwork() = default;
 
@@ -302,7 +313,11 @@ void ControlNetwork::take_edition(const Plant& plant, PortLayout layout) {
   exchange_->take_edition(plant, std::move(layout));
 }
 
-void ControlNetwork::send(ProcessId to, std::string message) { exchange_->send(to, std::move(message)); }
+void ControlNetwork::send(ProcessId to, std::string message, bool detoured) {
+  exchange_->send(to, std::move(message), detoured);
+}
+
+void ControlNetwork::post(std::function<void()> task) { exchange_->post(std::move(task)); }
 
 void ControlNetwork::set_dialling(bool on) { exchange_->set_dialling(on); }
 

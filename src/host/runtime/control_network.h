@@ -11,6 +11,8 @@
 
 namespace fabric::runtime {
 
+class ControlDetour;
+
 class ControlNetwork {
  public:
   // Called on the network's thread. `sent` is by the sender's true clock. An empty message tells one
@@ -19,13 +21,16 @@ class ControlNetwork {
 
   // Throws if the port cannot be had.
   ControlNetwork(const Plant& plant, ProcessId self, const PortLayout& layout, security::Tls tls,
-                 Receiver receiver);
+                 Receiver receiver, ControlDetour* detour = nullptr);
   ~ControlNetwork();
 
   void take_edition(const Plant& plant, PortLayout layout);
 
-  // For any thread. The message is dropped if there is no connection, or the peer is too far behind.
-  void send(ProcessId to, std::string message);
+  // For any thread. The message is dropped if there is no connection, or the peer is too far behind. Unless
+  // it is `detoured` already, the detour gets a copy if the connection is missing or has stalled.
+  void send(ProcessId to, std::string message, bool detoured = false);
+
+  void post(std::function<void()> task);  // to its thread
 
   // While it is off, no connection is made to a replica, which would drop that of the node's other process.
   // It starts off in a process that is off air.

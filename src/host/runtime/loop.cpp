@@ -43,9 +43,11 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       edges_(process_, plant.dscp, rtp_source_port(plant, layout_, self)),
       metronomes_(oscillator_, footing_),
       inbox_(plant, self, faults_, mailbox_),
-      network_(plant, self, layout_,
-               options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr,
-               std::bind_front(&ControlInbox::accept, &inbox_)),
+      detour_(plant, self,
+              options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr, mailbox_,
+              [this](std::function<void()> task) { network_.post(std::move(task)); }),
+      network_(plant, self, layout_, detour_.tls(), std::bind_front(&ControlInbox::accept, &inbox_),
+               &detour_),
       lull_(kLull),
       dice_(fresh_seed()),
       occupancy_(options.dir, self, process_count_) {
@@ -65,6 +67,7 @@ void Loop::take_edition(const Plant& plant) {
   faults_.take_edition(plant);
   if (kernel_) kernel_->take_edition(plant);
   inbox_.take_edition(plant);
+  detour_.take_edition(plant);
   network_.take_edition(plant, PortLayout(plant, base_port_));
   watch_sockets();
 }
@@ -168,6 +171,7 @@ void Loop::stop() {
 TrueTime Loop::step(Machine& role, bool urgent) {
   const std::shared_ptr<Machine> front = front_;
   Machine& machine = *(machine_ = front ? front.get() : &role);
+  detour_.use(machine.detour());
   ++wake_ups_;
   const std::uint64_t urgent_before = links_.urgent_events();
   const auto watched = [this] {
@@ -194,6 +198,7 @@ TrueTime Loop::step(Machine& role, bool urgent) {
   const LocalTime polled = now();
   const LocalTime wanted = std::clamp(machine.poll(polled), polled, polled + kLongestSleep);
   links_.report_departures(oscillator_, machine);
+  detour_.use(nullptr);
   if (watched() != watched_before) watch_sockets();
   if (!running_) return later;
   if (occupancy_.is_due(later) && tenure::on_air()) post_load(later);
@@ -241,7 +246,22 @@ void Loop::send_clock(PortId port, Bytes message, std::uint32_t token) {
 }
 
 void Loop::send_control(ProcessId to, std::string message) {
-  if (tenure::on_air()) network_.send(to, std::move(message));
+  if (!tenure::on_air()) return;
+  const bool detoured = faults_.finds_stall(to, true_now()) || detour_.is_wanted_by(to);
+  if (detoured) detour_.send(to, Delivery::reliable, message);
+  network_.send(to, std::move(message), detoured);
+}
+
+void Loop::send_urgent(ProcessId to, std::string message) {
+  if (message.size() <= kMaxUrgentBytes) detour_.send(to, Delivery::urgent, message);
+  send_control(to, std::move(message));
+}
+
+// A successor that is off air is given the running node's messages.
+void Loop::on_detoured(ProcessId from, Delivery delivery, std::string_view bytes) {
+  if (!tenure::on_air()) return;
+  if (std::optional<std::string> message = detour_.receive(from, delivery, bytes))
+    inbox_.accept_detoured(from, std::move(*message));
 }
 
 EdgeSocket Loop::open_edge(const std::string& address, std::uint16_t port) {
@@ -340,6 +360,7 @@ void Loop::count(const CounterSink& sink) const {
   links_.count(sink, shards_.counts());
   edges_.count(sink, metronomes_.counts());
   inbox_.count(sink);
+  detour_.count(sink);
   network_.count(sink);
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/io/lending_mutex.h"
+#include "host/runtime/control_detour.h"
 #include "host/runtime/control_inbox.h"
 #include "host/runtime/control_network.h"
 #include "host/runtime/edges.h"
@@ -85,6 +86,8 @@ class Loop final : public Io {
   }
   void send_clock(PortId port, Bytes message, std::uint32_t token) override;
   void send_control(ProcessId to, std::string message) override;
+  void send_urgent(ProcessId to, std::string message) override;
+  void on_detoured(ProcessId from, Delivery delivery, std::string_view bytes) override;
   EdgeSocket open_edge(const std::string& address, std::uint16_t port) override;
   EdgeSocket listen_edge(const EdgePort& at) override { return edges_.listen(at); }
   void close_edge(EdgeSocket socket) override;
@@ -164,6 +167,7 @@ class Loop final : public Io {
   BufferWatch buffers_;
   TrueTime tend_at_;
   ControlInbox inbox_;
+  ControlDetour detour_;
   ControlNetwork network_;
   std::unique_ptr<Mapping> ring_;
   LendingMutex added_rings_mutex_;

@@ -59,6 +59,9 @@ inline constexpr auto kGreetingTime = 2s;  // so that a caller that says nothing
 // Short beside a node's lease, so that a lost connection does not end it.
 inline constexpr auto kRedialTime = 40ms;
 inline constexpr auto kTrustPeriod = 2s;  // a revoked peer keeps its connection no longer
+// Handshakes that come by the links take about a tenth of a replica's control thread at most.
+inline constexpr Nanos kBetweenHandshakes = 10ms;
+inline constexpr int kHandshakesAtOnce = 50;
 
 // The host's clock.
 inline constexpr Nanos kHostClockLook = 100ms;  // each look asks the kernel, and perhaps a daemon

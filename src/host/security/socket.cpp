@@ -66,6 +66,8 @@ bool Socket::holds_input() {
 
 bool Socket::is_still_trusted() { return !secure_ || security::is_still_trusted(secure_->native_handle()); }
 
+ssl_st* Socket::session() { return secure_ ? secure_->native_handle() : nullptr; }
+
 void Socket::finish_sending(const Done& done) {
   if (secure_) return secure_->async_shutdown(done);
   boost::system::error_code error;

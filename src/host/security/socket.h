@@ -39,6 +39,7 @@ class Socket {
 
   // After a handshake: false once the authority of the peer's certificate has been revoked.
   bool is_still_trusted();
+  ssl_st* session();  // null without TLS
 
   // Whether TLS has taken bytes from the kernel that have yet to be read.
   bool holds_input();
