@@ -87,6 +87,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The replicated log](log.md), with [`etcd-log`](../experiments/etcd-log), [`log-store`](../experiments/log-store)
 - [Old entries replay in a frozen copy](frozen-migration.md)
 - [Failing over within a few frames](failover.md)
+- [Control by the plant's links](control-by-the-links.md)
 - [Losing the leader, and a full host](trouble-stays-small.md)
 - [Changing which replicas vote](voters.md)
 - [Nothing enters the log unless it applies](sound-entries.md)

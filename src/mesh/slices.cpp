@@ -11,7 +11,7 @@ constexpr Nanos kLeastGrace = 10ms;  // beyond the round trip: a receiver may be
 constexpr Nanos kFirstGrace = 50ms;  // likewise, before any is measured
 constexpr int kMostDoublings = 2;    // so that several resends fit within a node's lease
 constexpr double kLeastWindow = 4;
-constexpr Nanos kLongestBurst = 4ms;  // of the way's rate, sent at once
+constexpr Nanos kSliceBurst = 4ms;  // of the way's rate, sent at once
 constexpr std::size_t kPartHeading = 4;
 
 }  // namespace
@@ -75,7 +75,7 @@ Nanos SliceSender::poll(Nanos now, const Way& way, const std::function<void(cons
   const auto due = [&](const Sent& sent) {
     return Nanos{sent.slice.sent()} + patience * (1 << std::min(sent.resends, kMostDoublings));
   };
-  const auto is_paid = [&] { return paid_to_ <= now + kLongestBurst; };
+  const auto is_paid = [&] { return paid_to_ <= now + kSliceBurst; };
   const auto transmit = [&](wire::Slice& slice) {
     slice.set_oldest(oldest_);
     slice.set_sent(now.count());
@@ -102,12 +102,12 @@ Nanos SliceSender::poll(Nanos now, const Way& way, const std::function<void(cons
   }
   while (!waiting_.empty() && unanswered_.size() < kMostSlicesAhead &&
          static_cast<double>(on_the_way++) < window_) {
-    if (!is_paid()) return paid_to_ - kLongestBurst / 2;
+    if (!is_paid()) return paid_to_ - kSliceBurst / 2;
     unanswered_.push_back({cut(way.room)});
     transmit(unanswered_.back().slice);
     next = std::min(next, due(unanswered_.back()));
   }
-  return std::max(next, paid_to_ - kLongestBurst / 2);
+  return std::max(next, paid_to_ - kSliceBurst / 2);
 }
 
 void SliceReceiver::on_slice(const wire::Slice& slice, const std::function<void(std::string_view)>& deliver) {

@@ -1,7 +1,9 @@
 #include "host/runtime/control_detour.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
+#include "host/runtime/control_connection.h"
 #include "host/runtime/timing.h"
 #include "host/security/issuing.h"
 #include "tests/host/runtime/bench.h"
@@ -122,6 +124,37 @@ TEST_F(DetourKeys, GoWithARevokedCertificate) {
   std::this_thread::sleep_for(timing::kGreetingTime);
   replica.own.envelopes().drop_untrusted();
   EXPECT_FALSE(process.gets_through_to(replica));
+}
+
+TEST(ControlStall, IsFoundWhenThePeersKernelIsSilentButNotWhenOnlyItsProcessIs) {
+  namespace asio = boost::asio;
+  asio::io_context context;
+  const auto stay = asio::make_work_guard(context);
+  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  security::TcpSocket socket(asio::make_strand(context));
+  socket.connect(acceptor.local_endpoint());
+  asio::ip::tcp::socket peer = acceptor.accept();
+  const auto connection = std::make_shared<ControlConnection>(security::Socket(std::move(socket), nullptr),
+                                                              ControlConnection::Handlers{});
+  const auto stalls_within = [&](int messages) {
+    for (; messages > 0 && !connection->finds_stall(true_now()); --messages) {
+      connection->queue({}, "report");
+      connection->flush();
+      context.run_for(2 * kStalledAfter);
+    }
+    return messages > 0;
+  };
+  EXPECT_FALSE(stalls_within(3));
+
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_all};
+  ASSERT_EQ(setsockopt(peer.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  EXPECT_TRUE(stalls_within(2));
+
+  ASSERT_EQ(setsockopt(peer.native_handle(), SOL_SOCKET, SO_DETACH_FILTER, &filter, sizeof filter), 0);
+  for (int look = 0; look < 200 && connection->finds_stall(true_now()); ++look)
+    context.run_for(kStalledAfter);
+  EXPECT_FALSE(connection->had_stalled());
 }
 
 }  // namespace
