@@ -16,13 +16,14 @@ constexpr std::size_t kLongestFlight = 16 << 10;  // of a handshake, with its ce
 }  // namespace
 
 ControlDetour::ControlDetour(const Plant& plant, ProcessId self, security::Tls tls, Mailbox& mailbox,
-                             Elsewhere elsewhere)
+                             Elsewhere elsewhere, TrueTime seeks_from)
     : plant_(&plant),
       self_(self),
       tls_(std::move(tls)),
       mailbox_(mailbox),
       elsewhere_(std::move(elsewhere)),
-      envelopes_(self) {}
+      envelopes_(self),
+      seeks_from_(seeks_from) {}
 
 bool ControlDetour::is_enveloped(ProcessId peer) const {
   return tls_ && has_direct_way(*plant_, self_, peer);
@@ -83,11 +84,11 @@ std::optional<std::string> ControlDetour::open(ProcessId from, Delivery delivery
   return std::nullopt;
 }
 
-// The end that would dial begins the handshake.
+// The end that would dial begins the handshake, once its first dial has had time to bring keys.
 void ControlDetour::seek_key(ProcessId peer) {
   const TrueTime now = true_now();
-  if (!connects_to(*plant_, self_, peer) || now < sought_[peer] + timing::kGreetingTime) return;
-  sought_[peer] = now;
+  if (!connects_to(*plant_, self_, peer) || now < std::max(seeks_from_, seeks_again_at_[peer])) return;
+  seeks_again_at_[peer] = now + timing::kGreetingTime;
   elsewhere_([this, peer, address = plant_->processes[peer].address] {
     handshakes_.insert_or_assign(peer, security::Handshake(tls_, address));
     shake(peer, Kind::first_of_handshake, {});

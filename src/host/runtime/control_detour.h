@@ -19,7 +19,8 @@ class ControlDetour {
   // Runs a task on the control network's thread, since a handshake takes too long for the machine's.
   using Elsewhere = std::function<void(std::function<void()>)>;
 
-  ControlDetour(const Plant& plant, ProcessId self, security::Tls tls, Mailbox& mailbox, Elsewhere elsewhere);
+  ControlDetour(const Plant& plant, ProcessId self, security::Tls tls, Mailbox& mailbox, Elsewhere elsewhere,
+                TrueTime seeks_from = {});
 
   const security::Tls& tls() const { return tls_; }
 
@@ -53,7 +54,8 @@ class ControlDetour {
   Elsewhere elsewhere_;
   security::Envelopes envelopes_;
   Detour* detour_ = nullptr;
-  std::map<ProcessId, TrueTime> sought_;
+  TrueTime seeks_from_;
+  std::map<ProcessId, TrueTime> seeks_again_at_;
   TrueTime handshakes_paid_to_;
   std::map<ProcessId, security::Handshake> handshakes_;  // the other thread's
   std::atomic<std::uint64_t> keys_agreed_ = 0, refused_ = 0;

@@ -9,6 +9,7 @@
 #include "host/runtime/polite_tls.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/shared_memory.h"
+#include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 #include "plant/networks.h"
 
@@ -43,9 +44,10 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       edges_(process_, plant.dscp, rtp_source_port(plant, layout_, self)),
       metronomes_(oscillator_, footing_),
       inbox_(plant, self, faults_, mailbox_),
-      detour_(plant, self,
-              options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr, mailbox_,
-              [this](std::function<void()> task) { network_.post(std::move(task)); }),
+      detour_(
+          plant, self, options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr,
+          mailbox_, [this](std::function<void()> task) { network_.post(std::move(task)); },
+          true_now() + timing::kFirstDial),
       network_(plant, self, layout_, detour_.tls(), std::bind_front(&ControlInbox::accept, &inbox_),
                &detour_),
       lull_(kLull),

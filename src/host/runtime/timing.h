@@ -62,6 +62,8 @@ inline constexpr auto kTrustPeriod = 2s;  // a revoked peer keeps its connection
 // Handshakes that come by the links take about a tenth of a replica's control thread at most.
 inline constexpr Nanos kBetweenHandshakes = 10ms;
 inline constexpr int kHandshakesAtOnce = 50;
+inline constexpr Nanos kFirstDial =
+    1s;  // three round trips of a long line, and less than a clock takes to lock
 
 // The host's clock.
 inline constexpr Nanos kHostClockLook = 100ms;  // each look asks the kernel, and perhaps a daemon
