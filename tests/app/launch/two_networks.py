@@ -147,6 +147,17 @@ class TwoNetworks(Patient):
             lay_cable("blue")
         self.eventually(lambda: protections() == {"both"})
 
+    def test_takes_go_on_by_one_plane_without_the_management_network(self) -> None:
+        def plays(source: str) -> bool:
+            access = ["--ca", self.secrets / "authority.pem", "--token-file", self.secrets / "operator.token"]
+            subprocess.run([FABRIC, "take", "send", source, "--url", self.urls["reg"], *access])
+            row = self.destinations()["send"]
+            return bool(row["status"] == "live" and row["active"]["audio"] == source)
+
+        self.eventually(lambda: "send" in self.live())
+        shell("ip -n studio link set office down && ip -n studio link set red down")
+        self.eventually(lambda: plays("cam2"))
+
     def test_trouble_with_one_peer_stays_with_it(self) -> None:
         self.eventually(lambda: self.live() == {"mon1", "mon2", "send", "back", "heard"})
         self.assertEqual(self.destinations()["off101"]["reason"], "its plain RTP is not being sent")
