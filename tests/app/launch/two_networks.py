@@ -149,7 +149,7 @@ class TwoNetworks(Patient):
 
     def test_takes_go_on_by_one_plane_without_the_management_network(self) -> None:
         def plays(source: str) -> bool:
-            access = ["--ca", self.secrets / "authority.pem", "--token-file", self.secrets / "operator.token"]
+            access = [f"--ca={self.secrets}/authority.pem", f"--token-file={self.secrets}/operator.token"]
             subprocess.run([FABRIC, "take", "send", source, "--url", self.urls["reg"], *access])
             row = self.destinations()["send"]
             return bool(row["status"] == "live" and row["active"]["audio"] == source)
