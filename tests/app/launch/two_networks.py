@@ -150,8 +150,9 @@ class TwoNetworks(Patient):
     def test_takes_go_on_by_one_plane_without_the_management_network(self) -> None:
         def plays(source: str) -> bool:
             access = [f"--ca={self.secrets}/authority.pem", f"--token-file={self.secrets}/operator.token"]
-            subprocess.run([FABRIC, "take", "send", source, "--url", self.urls["reg"], *access])
             row = self.destinations()["send"]
+            if row["wanted"]["audio"] != source or row["status"] == "failed":
+                subprocess.run([FABRIC, "take", "send", source, "--url", self.urls["reg"], *access])
             return bool(row["status"] == "live" and row["active"]["audio"] == source)
 
         self.eventually(lambda: "send" in self.live())
