@@ -33,10 +33,24 @@ Simulated, by `sim_test --gtest_filter=Detour*`, on two lines of 20 and 25 ms, w
 
 The simulated stream resends after 2 ms and a round trip, which is kinder than TCP. The simulator finds a stall only under the `direct_cut` fault, and not in a burst of loss.
 
+With every direct connection cut from the start, `cut-off`, `salvo-order` and 59 drills that the search once found all still pass. `replant` breaks no promise, but fails takes: those of its first 0.2 s, and those of operators who lose their way to a replica's HTTP.
+
 On the three real hosts, six takes of the ground's cameras in the two seconds after the cut were all accepted, in both of two runs, and so was one after the ground had restarted with that line still cut.
 Copies stopped once it was mended. In the first run the machine was starved by then, so that a last take was refused and copies went on.
 
 **Guessed wrongly.** That a handshake by the links would be rare: a process on a long line began three at its start, before its first dial had ended. It now waits a second.
+
+## Hints and pushes as urgent messages
+
+Two calls in `Publisher` were changed to `send_urgent`. Each row is 300 single takes on `drills/plants/small.toml`, simulated, with three seeds.
+
+| Takes failed; p99, ms | By the stream | Urgent |
+|---|---|---|
+| calm | 0; 33, 33, 36 | 0; 33, 33, 36 |
+| 2% loss on every long link | 1, 2, 1; 37, 43, 36 | 0; 33, 33, 35 |
+| the nodes' direct way cut seven times | 10, 9, 10 | 0; 33, 33, 36 |
+
+All 308 found drills pass with it. It is not yet made, since what the copies cost real routers at Larkspur's rate has not been measured, and a hint's late copy could follow its revocation.
 
 ## What is left
 
