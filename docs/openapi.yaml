@@ -1101,7 +1101,7 @@ components:
           $ref: "#/components/schemas/Levels"
           description: Of a third-party receiver, the route that gives it what it has now, if there is one
         status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified]}
-        alignment: {enum: [none, proven, assumed, bounded]}
+        alignment: {enum: [none, proven, assumed, bounded, unaligned]}
         within_us: {type: integer, description: The most by which its levels can be apart if they are bounded}
         protection: {enum: [none, single, both]}
         reason: {type: string}

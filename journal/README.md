@@ -33,6 +33,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Believing a foreign sender only as far as its stream bears it out](untrusted-senders.md)
 - [Merging legs before timing, and knowing a sender at a new address](merged-legs.md)
 - [Who sends to a port is recorded, and not guessed](senders-on-a-port.md)
+- [A level that may play unaligned](unaligned-levels.md)
 - [A foreign stream plays beside another level only on evidence](pairs-need-evidence.md)
 - [Sound follows a creep, and each move is marked](sound-follows-a-creep.md)
 - [A route names its stream](stream-tags.md)

@@ -142,6 +142,13 @@ Finding Inspector::inspect(Bytes slot, Sighting sighting, std::span<const Bytes>
   if (alignment == Alignment::bounded ? destination_.tolerance < std::max(Nanos{header.within_ns}, 1ns)
                                       : alignment == Alignment::proven && destination_.tolerance > 0ns)
     frame.blame(Flaw::mislabelled);
+  bool any_unaligned = false;
+  for (std::size_t level = 0; level < route_.size(); ++level)
+    any_unaligned |= destination_.is_unaligned(level) && label_in(slot, level).mark == 0;
+  if (any_unaligned != (alignment == Alignment::unaligned)) frame.blame(Flaw::mislabelled);
+  // Such a frame states no bound for its other levels.
+  if (any_unaligned)
+    frame.allowed_ns = std::max(kSampleNanos, static_cast<double>(destination_.tolerance.count()));
   if (has_inserts_) inspect_inserts(frame, slot);
 
   for (std::size_t level = 0; level < route_.size(); ++level) {
@@ -268,12 +275,13 @@ void Inspector::inspect_playing(Frame& frame, std::size_t level, const SlotLevel
     return;
   }
   route_[level] = with_channels(state.flow, labelled_channels(label));
-  frame.add_clock(state.clock);
+  if (!destination_.is_unaligned(level)) frame.add_clock(state.clock);
   if (label.source != reading->identity >> 8) frame.blame(Flaw::mislabelled);
 
   const bool audio = state.essence == Essence::audio;
   if (reading->position != (audio ? frame.first_sample : frame.frame)) frame.blame(Flaw::slipped);
   if (audio && reading->captured == TrueTime{}) return;  // its channels do not carry the time
+  if (destination_.is_unaligned(level)) return;
   const Nanos phase{audio ? static_cast<std::int64_t>(grid_.sample_phase_ns(frame.frame)) : 0};
   frame.starts.add(reading->captured - phase);
   frame.all.add(reading->captured - phase);

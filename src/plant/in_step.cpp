@@ -28,6 +28,17 @@ bool are_placed_together(const Plant& plant, FlowId one, FlowId other) {
           (plant.is_open_spare(one) && plant.is_open_spare(other)));
 }
 
+AlignedFlows aligned_flows(const Destination& destination, std::span<const FlowId> route) {
+  AlignedFlows flows;
+  for (const FlowId flow : route) flows.push_back(destination.is_unaligned(flows.size()) ? kNoFlow : flow);
+  return flows;
+}
+
+std::string unaligned_remedy(const Destination& destination, std::size_t level) {
+  return "If it needs no lip sync, as with commentary, set " + destination.levels[level].name +
+         ".unaligned = true on the destination \"" + destination.name + "\", and run `fabric apply`";
+}
+
 std::string lip_sync_remedy(bool placed_together) {
   return std::string(placed_together
                          ? "have the sender stamp both from one clock, or send RTCP reports for both"

@@ -1,6 +1,8 @@
 // Whether anything vouches that two flows are in step, where either may be a foreign stream.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/media/cohort.h"
 #include "plant/plant.h"
 
@@ -24,6 +26,13 @@ bool is_vouched_for(const Plant& plant, Stamped earlier, Stamped later, bool one
 
 // Whether their node moves one to keep it in step with the other.
 bool are_placed_together(const Plant& plant, FlowId one, FlowId other);
+
+// A destination's route, with no flow on the levels that may play unaligned.
+using AlignedFlows = boost::container::static_vector<FlowId, kMaxLevels>;
+AlignedFlows aligned_flows(const Destination& destination, std::span<const FlowId> route);
+
+// What makes a level play whatever it is muted beside, in plain words.
+std::string unaligned_remedy(const Destination& destination, std::size_t level);
 
 // What makes such a pair play, in plain words.
 std::string lip_sync_remedy(bool placed_together);

@@ -220,10 +220,13 @@ struct Destination {
   Nanos stated_offset{0};                        // in the plant file, where it may be kAutoOffset
   SharedList<OffsetChange> offset_changes = {};  // made on air
   Nanos tolerance{0};  // if stated, its essences may be this far apart, and not just one sample
+  std::uint32_t unaligned_levels =
+      0;  // a bit for each that plays whatever its clock, as far-off commentary may
 
   static constexpr Nanos kAutoOffset{-1};
 
   OutputTimes times() const { return {rate, link_offset, offset_changes}; }
+  bool is_unaligned(std::size_t level) const { return (unaligned_levels >> level & 1U) != 0; }
   bool has_auto_offset() const { return stated_offset == kAutoOffset; }
   bool has_several_levels() const { return levels.size() > 1 || pruned_of_several; }
   bool operator==(const Destination&) const = default;

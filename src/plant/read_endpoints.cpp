@@ -39,8 +39,8 @@ class EndpointReader {
         entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route", "tolerance"});
     std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
-    const std::vector<LevelSpec> levels =
-        read_levels(entry, {"output", "payload_type", "burst", "pick", "into"}, "output", attached_, plant_);
+    const std::vector<LevelSpec> levels = read_levels(
+        entry, {"output", "payload_type", "burst", "pick", "into", "unaligned"}, "output", attached_, plant_);
     std::vector<Level> taken;
     taken.reserve(levels.size());
     for (const LevelSpec& level : levels)
@@ -57,7 +57,8 @@ class EndpointReader {
                             .levels = SharedList(std::move(taken)),
                             .first_route = Route(levels.size(), kNoFlow),
                             .stated_offset = offset,
-                            .tolerance = entry.duration("tolerance", 21us, 10ms, 0ns)};
+                            .tolerance = entry.duration("tolerance", 21us, 10ms, 0ns),
+                            .unaligned_levels = read_unaligned(levels)};
     for (std::size_t i = 0; i < names.size(); ++i) {
       const ProcessId node = nodes[host_index(i, names.size(), nodes.size())];
       plant_.processes[node].destinations.push_back(plant_.destination_ids.size());
@@ -141,6 +142,17 @@ class EndpointReader {
     std::optional<ProcessId> own_node;
     std::optional<std::uint32_t> place = {};  // of the row that equals `flow`
   };
+
+  static std::uint32_t read_unaligned(const std::vector<LevelSpec>& levels) {
+    std::uint32_t bits = 0;
+    for (std::size_t i = 0; i < levels.size(); ++i) {
+      if (!levels[i].fields.flag("unaligned", false)) continue;
+      if (levels[i].format.essence == Essence::video)
+        levels[i].fields.fail("unaligned", "it is for sound and data, which are aligned with the picture");
+      bits |= 1U << i;
+    }
+    return bits;
+  }
 
   // Two nodes would both take the same sender, and send it opposite orders.
   void check_sender(const Fields& entry, const std::vector<ProcessId>& nodes) const {

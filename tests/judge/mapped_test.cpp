@@ -79,5 +79,12 @@ TEST(MappedSound, ABoundIsMislabelledWhereNoToleranceIsStated) {
   EXPECT_EQ(flaw_of(3, 0, bound), Flaw::mislabelled);
 }
 
+TEST(MappedSound, AFrameMaySayUnalignedOnlyWhereALevelStatesIt) {
+  const auto say = [](Slot& slot) {
+    slot.header.alignment = static_cast<std::uint8_t>(Alignment::unaligned);
+  };
+  EXPECT_EQ(flaw_of(3, 0, say), Flaw::mislabelled);
+}
+
 }  // namespace
 }  // namespace fabric::lab::mapped

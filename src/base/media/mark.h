@@ -38,7 +38,7 @@ constexpr std::string_view describe(Mark mark) {
 }
 
 // Of the unmarked levels of one frame.
-enum class Alignment : std::uint8_t { none = 0, proven = 1, assumed = 2, bounded = 3 };
+enum class Alignment : std::uint8_t { none = 0, proven = 1, assumed = 2, bounded = 3, unaligned = 4 };
 
 // How many planes deliver a flow.
 enum class Protection : std::uint8_t { none, single, both };

@@ -9,6 +9,7 @@
 #include "clock/stamp.h"
 #include "plant/eased.h"
 #include "plant/figure_step.h"
+#include "plant/in_step.h"
 
 namespace fabric {
 namespace {
@@ -43,8 +44,10 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
   Known& known = known_[destination];
   if (!std::ranges::equal(known.route, route)) {
     const PlaneSet late = planes_too_late(plant, paths, plant.destinations[destination], route);
+    const AlignedFlows aligned = aligned_flows(plant.destinations[destination], route);
     const auto fails = [&](Plane plane) {
-      return would_mute(plant, paths, route, plant.destinations[destination].tolerance, plane) ||
+      return would_mute(plant, paths, {aligned.data(), aligned.size()},
+                        plant.destinations[destination].tolerance, plane) ||
              would_lean_too_far(plant, paths, plant.destinations[destination], route, plane);
     };
     known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, fails)};

@@ -82,8 +82,11 @@ void Playout::take_edition(const Plant& plant, ProcessId self) {
   const std::size_t known = index_of_.size();
   index_of_.resize(plant.destinations.size());
   for (const DestinationId id : plant.processes[self].destinations) {
-    if (id < known) continue;
     const Destination& destination = plant.destinations[id];
+    if (id < known) {
+      outputs_[index_of_[id]].unaligned_levels = destination.unaligned_levels;
+      continue;
+    }
     const std::uint32_t group = group_for(destination, 0);
     groups_[group].members.push_back(outputs_.size());
     groups_[group].waiting.push_back(outputs_.size());
@@ -92,6 +95,7 @@ void Playout::take_edition(const Plant& plant, ProcessId self) {
     outputs_.push_back({id, group, std::ranges::any_of(destination.levels, has_output)});
     outputs_.back().levels = destination.levels;
     outputs_.back().tolerance = destination.tolerance;
+    outputs_.back().unaligned_levels = destination.unaligned_levels;
     outputs_.back().maps =
         std::ranges::any_of(destination.levels, [](const Level& level) { return level.pick || level.into; });
   }
@@ -440,6 +444,7 @@ bool Playout::gather(LocalTime now, const Switcher& switcher, Group& group, cons
     level.channels = settled.route != nullptr ? channels_of((*settled.route)[i]) : std::nullopt;
     level.mapped = false;
     part.feed = nullptr;
+    part.unaligned = (outputs_[settled.index].unaligned_levels >> i & 1U) != 0;
     if (level.flow == kNoFlow) {
       level.mark = settled.route != nullptr ? Mark::unrouted : Mark::no_routes_yet;
       continue;
@@ -487,16 +492,19 @@ bool Playout::map_channels(const Output& output, const Group& group, std::size_t
 }
 
 // A level plays only if it agrees with every level before it that plays. Video is first, so the picture
-// stays.
+// stays. One that may play unaligned neither is muted nor mutes another.
 Alignment Playout::align(const Group& group, Nanos tolerance, bool last_chance) {
   Alignment alignment = Alignment::none;
+  bool any_unaligned = false;
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     Mark& mark = levels_[i].mark;
+    any_unaligned |= parts_[i].unaligned && mark == Mark::none;
+    if (parts_[i].unaligned) continue;
     bool assumed = false;
     // The first level to play is compared with itself, which tells whether it is a foreign stream.
     const std::size_t end = alignment == Alignment::none ? i + 1 : i;
     for (std::size_t other = 0; other < end && mark == Mark::none; ++other) {
-      if (levels_[other].mark != Mark::none) continue;
+      if (levels_[other].mark != Mark::none || parts_[other].unaligned) continue;
       const Agreement agreement = judge(group, other, i, tolerance, last_chance);
       assumed |= agreement == Agreement::assumed;
       if (other == i) break;
@@ -506,7 +514,7 @@ Alignment Playout::align(const Group& group, Nanos tolerance, bool last_chance) 
     }
     if (mark == Mark::none) alignment = std::max(alignment, assumed ? Alignment::assumed : Alignment::proven);
   }
-  return alignment;
+  return any_unaligned ? Alignment::unaligned : alignment;
 }
 
 bool Playout::are_in_step(std::size_t earlier, std::size_t later) const {
@@ -566,7 +574,9 @@ void Playout::note_needs(PlantTime now, std::size_t index, const Group& group) {
                            {},    group.start, group.end,       group.due};
     for (std::size_t other = 0; other < group.formats.size() && plays(i) && !feeds_.is_local(need.flow);
          ++other) {
-      if (!plays(other) || parts_[other].stamps.clock() == part.stamps.clock()) continue;
+      if (!plays(other) || parts_[other].stamps.clock() == part.stamps.clock() || part.unaligned ||
+          parts_[other].unaligned)
+        continue;
       need.confirmation = part.stamps;
       if (!feeds_.is_local(levels_[other].flow)) need.beside = parts_[other].stamps;
     }

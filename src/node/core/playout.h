@@ -72,6 +72,7 @@ class Playout {
     SharedList<Level> levels = {};
     bool maps = false;  // one of those has a `pick` or an `into`
     Nanos tolerance{0};
+    std::uint32_t unaligned_levels = 0;  // as in Destination
   };
 
   // A level of a published slot, which others of its group may name in place of a copy.
@@ -121,6 +122,7 @@ class Playout {
     FrameParts packets;
     StampSpan stamps;
     ChannelRange channels;  // if it is mapped
+    bool unaligned;         // so it is compared with no other
   };
 
   std::uint32_t group_for(const Destination& destination, std::size_t first);

@@ -5,6 +5,7 @@
 #include "clock/least_bound.h"
 #include "clock/stamp.h"
 #include "control/timing.h"
+#include "plant/in_step.h"
 
 namespace fabric::diagnosis {
 namespace {
@@ -117,15 +118,16 @@ PlaneSet Remainder::planes(DestinationId destination, const Route& route) const 
 }
 
 bool Remainder::mutes(DestinationId destination, const Route& route) const {
-  return has_clocks_too_wide(
-      plant_, route, plant_.destinations[destination].tolerance, [this](ProcessId node) {
-        if (!ranking_) ranking_.emplace(plant_);
-        const auto [bound, added] = bounds_.try_emplace(node);
-        if (added)
-          bound->second =
-              clock::least_bound(plant_, paths_, *ranking_, node, std::mem_fn(&Link::max_asymmetry));
-        return bound->second;
-      });
+  const AlignedFlows aligned = aligned_flows(plant_.destinations[destination], route);
+  return has_clocks_too_wide(plant_, {aligned.data(), aligned.size()},
+                             plant_.destinations[destination].tolerance, [this](ProcessId node) {
+                               if (!ranking_) ranking_.emplace(plant_);
+                               const auto [bound, added] = bounds_.try_emplace(node);
+                               if (added)
+                                 bound->second = clock::least_bound(plant_, paths_, *ranking_, node,
+                                                                    std::mem_fn(&Link::max_asymmetry));
+                               return bound->second;
+                             });
 }
 
 void Remainder::find_quorum(const Apart& apart, std::size_t first_newcomer) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "plant/describe.h"
+#include "plant/in_step.h"
 #include "plant/offset_need.h"
 #include "registry/diagnosis/gateways.h"
 #include "registry/diagnosis/inputs.h"
@@ -136,8 +137,12 @@ class Inquiry {
     const FlowId marked = whole_flow(route[output.marked_level]);
     if (output.mark != Mark::none) find_obstacles(route);
     if (!out_.findings.empty()) return;
-    if (output.mark == Mark::out_of_step) {
-      add(explain_out_of_step(plant_, route, output.marked_level), spec_.levels[output.marked_level].name);
+    if (output.mark >= Mark::clock_unconfirmed && output.mark <= Mark::out_of_step && is_flow(marked)) {
+      Finding finding = output.mark == Mark::out_of_step
+                            ? explain_out_of_step(plant_, route, output.marked_level)
+                            : scene_.clocks(marked, route, output.mark);
+      finding.remedy += ". " + unaligned_remedy(spec_, output.marked_level);
+      add(std::move(finding), spec_.levels[output.marked_level].name);
     } else if (output.mark == Mark::no_such_channels) {
       add({.cause = "since a change to the plant, its source's channels do not fit it",
            .remedy = "take the source again, and name its channels"},
@@ -153,9 +158,7 @@ class Inquiry {
            .remedy = "raise its max_bit_rate to the source's, or take another source"},
           level.name);
     } else if (output.mark != Mark::none && is_flow(marked)) {
-      add(output.mark >= Mark::clock_unconfirmed ? scene_.clocks(marked, route, output.mark)
-                                                 : scene_.losses(marked),
-          spec_.levels[output.marked_level].name);
+      add(scene_.losses(marked), spec_.levels[output.marked_level].name);
     }
     unprotected_ = unprotected_ || !wide_planes_.empty();
     for (const Finding& finding : wide_planes_) add(finding);

@@ -110,7 +110,7 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
   Observation seen{.active = decode_flows(observation.active()),
                    .mark = decode_enum(observation.mark(), kLastMark),
                    .marked_level = static_cast<std::uint8_t>(observation.marked_level()),
-                   .alignment = decode_enum(observation.alignment(), Alignment::bounded),
+                   .alignment = decode_enum(observation.alignment(), Alignment::unaligned),
                    .protection = decode_enum(observation.protection(), Protection::both),
                    .losses = {.frames = observation.lost_frames(),
                               .mark = decode_enum(observation.lost_mark(), kLastMark),

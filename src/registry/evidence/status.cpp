@@ -7,6 +7,7 @@
 #include "clock/stamp.h"
 #include "control/timing.h"
 #include "control/version.h"
+#include "plant/in_step.h"
 #include "plant/text.h"
 
 namespace fabric {
@@ -59,7 +60,8 @@ Nanos StatusSnapshot::bound_by(ProcessId node, Plane plane) const {
 
 bool StatusSnapshot::would_mute_alone(const Destination& spec, std::span<const FlowId> route,
                                       Plane plane) const {
-  return has_clocks_too_wide(plant_, route, spec.tolerance,
+  const AlignedFlows aligned = aligned_flows(spec, route);
+  return has_clocks_too_wide(plant_, {aligned.data(), aligned.size()}, spec.tolerance,
                              [&](ProcessId node) { return bound_by(node, plane); });
 }
 

@@ -53,6 +53,14 @@ class Comparison {
     }
   }
 
+  void add_retuned_destinations() {
+    for (const DestinationId id : present(before_.destinations)) {
+      const Destination& row = after_.destinations[id];
+      if (!row.removed && row.unaligned_levels != before_.destinations[id].unaligned_levels)
+        found_.push_back({"retune", "destination", row.name});
+    }
+  }
+
   void add_retimed_destinations() {
     for (const DestinationId id : retimed(before_, after_)) {
       const OffsetChange& change = after_.destinations[id].offset_changes.back();
@@ -93,6 +101,7 @@ std::vector<Difference> differences(const Plant& before, const Plant& after) {
   comparison.add_endpoints("source", &Plant::sources);
   comparison.add_retuned_sources();
   comparison.add_endpoints("destination", &Plant::destinations);
+  comparison.add_retuned_destinations();
   comparison.add_retimed_destinations();
   return comparison.take();
 }
