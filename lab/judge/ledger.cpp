@@ -370,9 +370,10 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     if (!rescheduled && grid.was_first_due_at(named, instant) &&
         (exchange.due <= offset_learned_[*take.destination] || state == Take::State::cancelled))
       named = planned;
-    // A pick that the log lacked is within the entry's bounds, so after the request, and the record says so.
+    // A pick that the log lacked is within the entry's bounds, and the record says so.
+    constexpr Nanos kWidestBounds = 1500ms;
     const bool was_picked = rescheduled && !salvo.asked_frame &&
-                            tapes_[*take.destination].due(named) > salvo.due &&
+                            (planned - named) * grid.period() <= kWidestBounds &&
                             text(field(routes[i], "reason")).find("was picked") != std::string_view::npos;
     if ((named < planned && !was_picked) || (named != planned && !rescheduled))
       unexplained_frames_.emplace_back(&take, named);
