@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "{{ $value }} links are asked for more than their capacity."
           description: "`fabric status` names each link and its routes. Mend what is down, or take routes off the link."
+      - alert: FabricProcessesIsolated
+        expr: max by (job) (fabric_status_isolated_processes and on (job, instance) fabric_status_confirmed == 1) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} routers or nodes can exchange no media with the rest."
+          description: "`fabric status --nodes` names them. Check their links."
       - alert: FabricOutputsDegraded
         expr: >-
           max by (job) (fabric_status_destinations{status="degraded"}

@@ -25,7 +25,7 @@ const Listing kDestinations{
     {"live", "idle"}};
 const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};
 const Listing kNodes{
-    "nodes", {"name", "status", "role", "site", "version", "leader", "drain", "strain"}, {"alive"}};
+    "nodes", {"name", "status", "role", "site", "version", "leader", "drain", "strain", "reason"}, {"alive"}};
 
 std::string in_ms(const json::value& row, std::string_view key) {
   const json::value* value = row.as_object().if_contains(key);

@@ -220,6 +220,8 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
   latest[context.self].stored = drain_watch_.stored(context);
   latest[context.self].unheard = drain_watch_.unheard();
   latest[context.self].silent = silent_nodes(context);
+  std::vector<LinkId> links_down = present(context.shared_plant->links);
+  std::erase_if(links_down, std::bind_front(&Paths::link_up, &paths_));
   status_ = std::make_shared<const StatusSnapshot>(
       *context.shared_plant,
       StatusSnapshot::Contents{
@@ -243,6 +245,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .takes = context.evidence.takes(),
           .strains = paths_.strains(),
           .measured = paths_.measurements(),
+          .links_down = std::move(links_down),
           .stalls = longest_stalls(context),
           .overbooked = overbooking_.links(),
           .unadopted = context.unadopted(),

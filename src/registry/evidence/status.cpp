@@ -8,6 +8,7 @@
 #include "control/timing.h"
 #include "control/version.h"
 #include "plant/text.h"
+#include "registry/evidence/isolation.h"
 
 namespace fabric {
 namespace {
@@ -183,6 +184,16 @@ Presence StatusSnapshot::source(SourceId source) const {
 
 bool StatusSnapshot::is_alive(ProcessId process) const {
   return process == contents_.self || age(process) <= timing::kProcessAge;
+}
+
+bool StatusSnapshot::is_isolated(ProcessId process) const {
+  if (contents_.links_down.empty() || !is_alive(process)) return false;
+  const std::lock_guard lock(mutex_);
+  if (isolated_.empty()) {
+    isolated_ = registry::find_isolated(plant_, contents_.links_down,
+                                        std::bind_front(&StatusSnapshot::is_alive, this));
+  }
+  return isolated_[process];
 }
 
 // By what they have proved since the last drain: see drain_watch.h. A node that says that it hears none of

@@ -125,6 +125,7 @@ class StatusSnapshot {
     registry::TakeReports takes;
     std::vector<Strain> strains;  // by process, or none
     Measurements measured;
+    std::vector<LinkId> links_down;
     std::vector<Nanos> stalls;  // by process, or none: the longest that each keeps having
     std::shared_ptr<const OverbookedLinks> overbooked = std::make_shared<OverbookedLinks>();
     std::vector<ProcessId> unadopted;  // the nodes of that standing
@@ -157,6 +158,7 @@ class StatusSnapshot {
   bool would_mute_alone(const Destination& spec, std::span<const FlowId> route, Plane plane) const;
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
+  bool is_isolated(ProcessId process) const;  // it is alive, but can exchange no media with the rest
   bool can_store(ProcessId replica) const { return contents_.latest[replica].stored.has_value(); }
   Nanos age(ProcessId process) const { return contents_.taken - contents_.latest[process].proved; }
   std::vector<ThirdParty> third_parties() const;
@@ -197,6 +199,7 @@ class StatusSnapshot {
   // The wanted routes of destinations that have takes, kept for the views that readers were given.
   mutable LendingMutex mutex_;
   mutable std::map<DestinationId, Flows> overlaid_;
+  mutable std::vector<bool> isolated_;  // by process, once it is asked for
 };
 
 }  // namespace fabric

@@ -140,6 +140,9 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
             std::ranges::count_if(status.third_parties(), &ThirdParty::failed));
   out.gauge("status_overbooked_links", status.contents().overbooked->size());
   out.gauge("status_stale_processes", stale);
+  out.gauge("status_isolated_processes", std::ranges::count_if(present(plant.processes), [&](ProcessId id) {
+              return status.is_isolated(id);
+            }));
   out.gauge("status_leader", status.process(self).leader ? 1 : 0);
   out.gauge("status_confirmed", status.confirmed() ? 1 : 0);
   out.gauge("status_revision", status.revision());

@@ -15,7 +15,7 @@
 namespace fabric::api {
 namespace {
 
-constexpr std::string_view kProcessWords[] = {"alive", "stale"};
+constexpr std::string_view kProcessWords[] = {"alive", "stale", "isolated"};
 constexpr std::size_t kMaxPatterns = 64;
 constexpr std::size_t kRowsForAFetch = 40;  // fetched in order, in the time of one that misses the caches
 constexpr std::size_t kUsualRowBytes = 340;
@@ -182,11 +182,17 @@ void write_source(JsonText& json, const Names& names, SourceId id, const StatusS
   json.close('}');
 }
 
+static std::string_view process_word(const StatusSnapshot& status, ProcessId id) {
+  return kProcessWords[!status.process(id).alive ? 1 : status.is_isolated(id) ? 2 : 0];
+}
+
 void write_process(JsonText& json, const Plant& plant, ProcessId id, const StatusSnapshot& status) {
   const Process& process = plant.processes[id];
   const ProcessStatus row = status.process(id);
   json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
-  json.key("site").text(process.site).key("status").plain(kProcessWords[row.alive ? 0 : 1]);
+  json.key("site").text(process.site).key("status").plain(process_word(status, id));
+  if (status.is_isolated(id))
+    json.key("reason").plain("no link for media joins it to the plant: see its neighbours' logs");
   if (process.role == Role::registry) json.key("leader").flag(row.leader);
   if (!row.version.empty()) json.key("version").text(row.version);
   if (row.strain != Strain::none) json.key("strain").plain(name_of(row.strain));
@@ -340,9 +346,7 @@ StatusView nodes_view(const Call& call, const Names& names) {
     json.open('[');
     for (const ProcessId id : present(plant.processes)) {
       const Process& process = plant.processes[id];
-      const ProcessStatus row = status.process(id);
-      const std::string_view state = kProcessWords[row.alive ? 0 : 1];
-      if (!filter.keeps(process.name, process, state)) continue;
+      if (!filter.keeps(process.name, process, process_word(status, id))) continue;
       write_process(json, plant, id, status);
     }
     return finish(json.close(']'), status);
