@@ -15,6 +15,9 @@ add_executable(api_bench api_bench.cpp)
 target_link_libraries(api_bench PRIVATE fabric_api benchmark::benchmark_main)
 target_compile_definitions(api_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 
+add_executable(cipher_bench cipher_bench.cpp)
+target_link_libraries(cipher_bench PRIVATE fabric_security benchmark::benchmark_main)
+
 add_executable(clock_bench clock_bench.cpp)
 target_link_libraries(clock_bench PRIVATE fabric_clock benchmark::benchmark_main)
 

@@ -21,7 +21,7 @@
 
 namespace fabric::wire {
 
-// A `copy` is never on the wire: see by_kernel.h.
+// A `copy` is never on the wire: see by_kernel.h. A runtime that encrypts a link uses 6 and 7 beneath these.
 enum class TrunkKind : std::uint8_t { live = 1, backlog = 2, control = 3, copy = 5 };
 
 // The last datagram of some live media may have a cue for its kind, which tells the receiver when to act.
@@ -70,6 +70,7 @@ inline constexpr std::uint32_t kBigBit = 1 << 11;                // of a label's
 inline constexpr int kStreamShift = 12;
 inline constexpr std::size_t kLongestRun = 255;
 inline constexpr std::size_t kControlSpare = 32;
+inline constexpr std::size_t kCipherSpare = 26;  // on an encrypted link; the largest packet still fits
 inline constexpr std::size_t kIpAndUdpBytes = 28;
 
 // Consecutive packets of one stream, of one size, tag and stamp. It may be cut between any two.
