@@ -50,7 +50,7 @@ def cost(options: argparse.Namespace) -> bool:
         host.take_interrupts_on(own)
         if options.software:
             host.segment_in_software()
-        common = [*cables.write_plant(Path(name), [host], text), "--base-port", BASE_PORT]
+        common = [*cables.write_plant(Path(name), [host], text, options.encrypt), "--base-port", BASE_PORT]
         hub = [*host.enter, *cables.as_service(not options.unprivileged), *pinned(own), BUILD / "fabric"]
         role = ["router", *common, "--name", "hub", "--dir", name, "--reserve-mib", READY_MIB, "--new-plant"]
         stack.enter_context(started([*hub, *role], stderr=subprocess.DEVNULL))
@@ -99,7 +99,8 @@ def takes(options: argparse.Namespace) -> bool:
             host.take_interrupts_on([cpu])
             if options.software:
                 host.segment_in_software()
-        with cables.playing([near, far], text, [near, far] if options.unprivileged else []) as plant:
+        unprivileged = [near, far] if options.unprivileged else []
+        with cables.playing([near, far], text, unprivileged, options.encrypt) as plant:
             report = plant.judge(single_takes(5), options.seconds)
             counts = plant.counters("far")
     singles, frames = report["take_ms"]["single"], report["frames"]
@@ -117,6 +118,7 @@ def main() -> int:
     parser.add_argument("measure", choices=["cost", "takes"])
     parser.add_argument("--unprivileged", action="store_true", help="so the routers forward in user space")
     parser.add_argument("--software", action="store_true", help="cut batches up at each end of each cable")
+    parser.add_argument("--encrypt", action="store_true", help="every cable, so the kernel can forward nothing")
     parser.add_argument("--lines", type=int, default=1080, help="of each 10-bit picture at 50 Hz")
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--flows", type=int, default=32, help="cost: through the router")

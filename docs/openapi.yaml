@@ -308,6 +308,15 @@ paths:
                     burst_ms: {type: number, description: How long a loss lasts on average}
                     full_at_bits_per_s: {type: integer, description: Only if it has been full in the last 10 s}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/hosts:
+    get:
+      operationId: listHosts
+      summary: The hosts that dial in, and their lines
+      responses:
+        "200":
+          description: As this replica and the hubs know them, with or without a quorum
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Host"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/locks:
     get:
       operationId: listLocks
@@ -586,6 +595,41 @@ paths:
                   news_ns: {type: integer, description: Of the latest restart or change that its host started from}
                   recovered_ns: {type: integer, description: "Of the last forced recovery or restore, up to 5 s early"}
                   confirmed_ns: {type: [integer, "null"], description: When a quorum confirmed the edition}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/hosts:
+    post:
+      operationId: exchangeHosts
+      summary: For the plant's own hubs, which exchange their rosters with each replica
+      responses:
+        "200":
+          description: The replica's entries for that hub
+          content: {application/x-protobuf: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/hosts/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: revokeHost
+      summary: End a host's identity or invitation
+      responses:
+        "200":
+          description: It is on this replica's disk. It holds on a line once that has `hub_told`
+          content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/hosts/{name}/invitation:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: inviteHost
+      summary: Make a one-time invitation, in place of any earlier one. A host that has joined gets 409
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {expires_in_s: {type: integer, default: 86400, maximum: 7776000}}}
+      responses:
+        "201":
+          description: With the invitation, which is not shown again
+          content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/log:
     get:
@@ -1146,6 +1190,28 @@ components:
         number: {type: integer, description: "By which panels know it, from 1. Only in a plant with panels or tally"}
         tally: {enum: [red, green, amber], description: "From the mixer, while a lamp is lit. Amber is red and green together"}
         tally_remembered: {const: true, description: "The mixer has not repeated it since every replica restarted"}
+    Host:
+      type: object
+      additionalProperties: false
+      required: [name, status, lines]
+      properties:
+        name: {type: string}
+        status: {enum: [uninvited, invited, expired, joined, revoked]}
+        expires_in_s: {type: integer, description: Of its invitation}
+        invitation: {type: string}
+        lines:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [hub, dial, plane, status, hub_told]
+            properties:
+              hub: {type: string}
+              dial: {type: string}
+              plane: {enum: [red, blue, both]}
+              status: {enum: [up, down, unknown]}
+              from: {type: string, description: The address and port that the hub last heard it from}
+              hub_told: {type: boolean, description: The hub has the latest invitation or revocation}
     Process:
       type: object
       additionalProperties: false
@@ -1154,7 +1220,8 @@ components:
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
         site: {type: string}
-        status: {enum: [alive, stale]}
+        status: {enum: [alive, stale, isolated]}
+        reason: {type: string, description: "Only if it is isolated: it reports, but can exchange no media with the rest"}
         leader: {type: boolean}
         version: {type: string, description: "Of the program, as the process last reported it"}
         drain: {enum: [draining, drained]}

@@ -2,6 +2,7 @@ import { useMemo, useState } from "react";
 import { networkAlarms, outputAlarms, overbookingAlarms } from "./model/alarms";
 import { changed } from "./model/changes";
 import { gatewayAlarms } from "./model/gateways";
+import { hostAlarms } from "./model/hosts";
 import { Boundary } from "./parts/Boundary";
 import { Dialog } from "./parts/Dialog";
 import { Banners, Counts, HouseClock, Registry, StandingNotice } from "./parts/Header";
@@ -67,7 +68,8 @@ export function App(): React.JSX.Element {
   const ofOutputs = useMemo(() => outputAlarms(plant, rows, thirdParties), [plant, rows, thirdParties]);
   const ofLinks = overbookingAlarms(useSession().feed.snapshot?.reply.overbooked);
   const ofGateways = gatewayAlarms(useSession().records.gateways.current);
-  const alarms = [...ofOutputs, ...ofLinks, ...ofGateways, ...networkAlarms(plant, network)].sort((a, b) =>
+  const ofNetwork = [...hostAlarms(useSession().records.hosts.current), ...networkAlarms(plant, network)];
+  const alarms = [...ofOutputs, ...ofLinks, ...ofGateways, ...ofNetwork].sort((a, b) =>
     a.severity.localeCompare(b.severity),
   );
   const show = (name: string) => () => {

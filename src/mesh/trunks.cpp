@@ -20,7 +20,9 @@ Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
 void Trunks::take_edition(const Plant& plant, ProcessId self) {
   kinship_.take_edition(plant.edition);
   for (const Port& port : std::span(plant.processes[self].ports).subspan(port_count())) {
-    datagram_bytes_.push_back(std::min(plant.links[port.link].mtu - wire::kIpAndUdpBytes, kMaxBatchBytes));
+    const Link& link = plant.links[port.link];
+    const std::size_t spare = wire::kIpAndUdpBytes + (link.encrypted ? wire::kCipherSpare : 0);
+    datagram_bytes_.push_back(std::min(link.mtu - spare, kMaxBatchBytes));
     BigRuns::Way way{static_cast<PortId>(port_count()), static_cast<std::uint16_t>(datagram_bytes_.back())};
     live_.emplace_back(io_, big_, way);
     way.kind = wire::TrunkKind::backlog;

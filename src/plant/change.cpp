@@ -216,6 +216,7 @@ void compare_processes(const Plant& running, const Plant& next, std::vector<std:
     const char* what = was.role != is.role                                            ? "role"
                        : was.host != is.host                                          ? "host"
                        : was.address != is.address || was.interfaces != is.interfaces ? "address"
+                       : was.dials != is.dials                                        ? "way of joining"
                        : was.first_port != is.first_port                              ? "port"
                        : was.ring_layout != is.ring_layout                            ? "ring_layout"
                        : was.clock != is.clock                                        ? "clock"

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/asio/ip/network_v4.hpp>
+#include <boost/url/authority_view.hpp>
 
 #include "plant/units.h"
 
@@ -43,6 +44,16 @@ Interface interface_in(const Process& process, Plane plane) {
 Plane plane_of_port(const Process& node, const std::string& address, Plane plane) {
   return is_multicast(address) && interface_in(node, plane) != interface_in(node, Plane::red) ? plane
                                                                                               : Plane::red;
+}
+
+DialAddress parse_dial(const std::string& text) {
+  const auto parts = boost::urls::parse_authority(text);
+  if (!parts || parts->has_userinfo() || parts->port_number() == 0 || parts->encoded_host().empty() ||
+      text.find_first_of("[%") != std::string::npos) {
+    throw std::invalid_argument(
+        fmt::format(R"("{}" is not a name and a UDP port, such as "hub.example.net:7800")", text));
+  }
+  return {parts->host(), parts->port_number()};
 }
 
 Interface interface_on(const Process& process, const Link& link) {

@@ -29,6 +29,17 @@ inline std::string address_of_leg(const Process& node, std::size_t leg) {
 // and the address is a group's, since each network has its own groups.
 Plane plane_of_port(const Process& node, const std::string& address, Plane plane);
 
+struct DialAddress {
+  std::string name;  // or an IPv4 address
+  std::uint16_t port = 0;
+};
+
+// As in Link::dial. Throws std::invalid_argument.
+DialAddress parse_dial(const std::string& text);
+
+// Which of its host's two lines a dialled link takes.
+inline std::uint32_t line_of(const Link& link) { return link.planes.red ? 0 : 1; }
+
 // A link in one plane uses that plane's. One in both uses the process's `address`.
 Interface interface_on(const Process& process, const Link& link);
 

@@ -154,6 +154,55 @@ void connect(const Fields& entry, Link link, Plant& plant) {
 
 bool is_loopback(const std::string& address) { return address.starts_with("127."); }
 
+bool is_between_hosts(const Link& link, const Plant& plant) {
+  const Process& a = plant.processes[link.a];
+  const Process& b = plant.processes[link.b];
+  const std::string a_address = interface_on(a, link).address;
+  const std::string b_address = interface_on(b, link).address;
+  if (is_loopback(a_address) && is_loopback(b_address)) return false;
+  return a.host != b.host || (a.host.empty() && a_address != b_address);
+}
+
+void read_dial(const Fields& entry, Link& link, Plant& plant) {
+  const Process& caller = plant.processes[link.a];
+  const Process& hub = plant.processes[link.b];
+  const std::uint16_t port = entry.parsed("dial", parse_dial).port;
+  if (hub.role != Role::router)
+    entry.fail("dial", fmt::format(R"(a dials b, and "{}" is no router)", hub.name));
+  if (caller.host.empty() || caller.host == hub.host)
+    entry.fail("dial", fmt::format(R"("{}" needs a `host` of its own to dial from)", caller.name));
+  if (!entry.flag("encrypt", true)) entry.fail("encrypt", "a dialled link is always encrypted");
+  for (const Link& other : plant.links) {
+    if (other.dial.empty() || other.b == link.b || parse_dial(other.dial).port != port) continue;
+    const Process& rival = plant.processes[other.b];
+    if (rival.host == hub.host && interface_on(rival, other).address == interface_on(hub, link).address)
+      entry.fail("dial",
+                 fmt::format(R"("{}" answers on that port: give "{}" another)", rival.name, hub.name));
+  }
+  link.dial = entry.text("dial");
+  link.encrypted = true;
+  for (Process& process : plant.processes) process.dials |= process.host == caller.host;
+}
+
+// Nothing reaches such a host but by the links that it dials, and it has no tokens to guard a web port with.
+void check_dialling_hosts(const Fields& root, const Plant& plant) {
+  for (const Process& process : plant.processes) {
+    if (!process.dials) continue;
+    const auto fail = [&](std::string_view cause) {
+      root.fail("link", fmt::format(R"(the host "{}" dials, so "{}" {})", process.host, process.name, cause));
+    };
+    if (process.role == Role::registry) fail("cannot run there: it is a replica");
+    if (!is_loopback(process.address))
+      fail("takes no `address`: give the host's own networks, for plain RTP, as `red` and `blue`");
+    for (const Port& port : process.ports) {
+      const Link& link = plant.links[port.link];
+      const Process& peer = plant.processes[port.peer];
+      if (peer.host != process.host && (link.dial.empty() || link.b != port.peer))
+        fail(fmt::format(R"(must be the `a` of its link to "{}", with a `dial`)", peer.name));
+    }
+  }
+}
+
 // Earlier releases accepted both of these, so they are no error in a file that is stored.
 void object_if_unfit_for_hosts(const Fields& entry, const Link& link, Plant& plant) {
   constexpr std::size_t kMostObjections = 20;
@@ -176,10 +225,11 @@ void object_if_unfit_for_hosts(const Fields& entry, const Link& link, Plant& pla
 }
 
 void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
-  entry.allow_only({"each",   "a",        "b",           "mesh",          "count",     "plane",
-                    "media",  "capacity", "mtu",         "max_asymmetry", "asymmetry", "ptp_aware",
-                    "delay",  "jitter",   "loss",        "reorder",       "clump",     "latency",
-                    "a_to_b", "b_to_a",   "hidden_delay"});
+  entry.allow_only({"each",         "a",         "b",        "mesh",   "count",
+                    "plane",        "media",     "capacity", "mtu",    "max_asymmetry",
+                    "asymmetry",    "ptp_aware", "delay",    "jitter", "loss",
+                    "reorder",      "clump",     "latency",  "a_to_b", "b_to_a",
+                    "hidden_delay", "dial",      "encrypt"});
   const bool mesh = entry.has("mesh");
   if (mesh && (entry.has("a") || entry.has("b"))) entry.fail("mesh", "give either mesh, or a and b");
   const std::vector<ProcessId> as = read_process_ids(entry, mesh ? "mesh" : "a", plant);
@@ -192,6 +242,8 @@ void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
         Link link = read_link(entry, plant, draws.of(plant.links.size()));
         link.a = as[i];
         link.b = bs[j];
+        link.encrypted = entry.flag("encrypt", true) && is_between_hosts(link, plant);
+        if (entry.has("dial")) read_dial(entry, link, plant);
         connect(entry, link, plant);
         object_if_unfit_for_hosts(entry, plant.links.back(), plant);
       }
@@ -247,6 +299,7 @@ void read_processes(const Fields& root, const Draws& draws, Plant& plant) {
 
 void read_links(const Fields& root, const Draws& draws, Plant& plant) {
   for (const Fields& entry : root.entries("link", "link")) add_links(entry, draws, plant);
+  check_dialling_hosts(root, plant);
 }
 
 }  // namespace fabric::plant_file

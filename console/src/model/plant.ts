@@ -8,6 +8,7 @@ export interface Process {
   role: "registry" | "router" | "node";
   site: string;
   host_clock: boolean;
+  dials?: boolean; // so no replica can ask it for its clock and links
   links: number[]; // by port
 }
 

@@ -2,6 +2,7 @@
 import { cancelSalvo } from "./cancel";
 import { changed } from "./changes";
 import type { Gateway } from "./gateways";
+import type { Host } from "./hosts";
 import { Poll } from "./poll";
 import type { Replicas } from "./replicas";
 import {
@@ -33,6 +34,7 @@ export class Records {
   shown?: string; // the id that the salvo view shows
   readonly cancelledHere = new Set<string>();
   readonly gateways: Poll<Gateway[]>;
+  readonly hosts: Poll<Host[]>;
   private delivery: Promise<unknown> = Promise.resolve(); // of the last change
   private readonly locks: Poll<Lock[]>;
   private readonly recent: Poll<Summary[]>;
@@ -41,6 +43,7 @@ export class Records {
 
   constructor(private readonly replicas: Replicas) {
     this.gateways = new Poll(replicas, apiPath("gateways"));
+    this.hosts = new Poll(replicas, apiPath("hosts"));
     this.locks = new Poll(replicas, apiPath("locks"));
     this.recent = new Poll(replicas, `${apiPath("history")}?limit=${KEPT}`);
     this.waiting = new Poll(replicas, `${apiPath("history")}?limit=${MOST_LISTED}&waiting=true`);
@@ -48,7 +51,8 @@ export class Records {
 
   /** Until the returned function is called. */
   start(): () => void {
-    const stops = [this.locks, this.recent, this.waiting, this.gateways].map((poll) => poll.start(1000));
+    const polls = [this.locks, this.recent, this.waiting, this.gateways, this.hosts];
+    const stops = polls.map((poll) => poll.start(1000));
     return () => stops.forEach((stop) => stop());
   }
 

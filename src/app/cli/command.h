@@ -40,6 +40,7 @@ void add_as_run(Commands& commands);
 void add_why(Commands& commands);
 void add_apply(Commands& commands);
 void add_drain(Commands& commands);
+void add_hosts(Commands& commands);
 void add_measure(Commands& commands);
 void add_status(Commands& commands);
 void add_watch(Commands& commands);

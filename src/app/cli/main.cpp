@@ -34,7 +34,8 @@ bool wants_json(const CLI::App& app) {
 
 bool runs_a_plant(const CLI::App& app) {
   return std::ranges::any_of(app.get_subcommands(), [](const CLI::App* command) {
-    return command->get_name() == "up" || std::ranges::count(fabric::kRoleNames, command->get_name()) > 0;
+    return command->get_name() == "up" || command->get_name() == "join" ||
+           std::ranges::count(fabric::kRoleNames, command->get_name()) > 0;
   });
 }
 
@@ -61,6 +62,7 @@ std::string unknown_command(const CLI::App& app, std::string_view given) {
 }
 
 void add_clients(Commands& commands) {
+  add_hosts(commands);
   for (const auto add : {add_take, add_salvo, add_lookup_and_cancel, add_saved, add_locks, add_history,
                          add_as_run, add_status, add_watch, add_why, add_drain, add_measure, add_apply,
                          add_export, add_recovery, add_unpack, add_check})

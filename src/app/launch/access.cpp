@@ -124,6 +124,7 @@ Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& pr
   if (!folder.empty()) return security::Credentials(folder);
   for (const ProcessId id : processes) {
     const Process& process = plant.processes[id];
+    if (process.dials) continue;  // its web port is on loopback, and its links have its host's own key
     insist_on_loopback(process, process.address);
     for (const std::optional<Interface>& interface : process.interfaces) {
       if (interface) insist_on_loopback(process, interface->address);

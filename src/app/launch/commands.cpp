@@ -5,6 +5,7 @@
 
 #include "app/launch/credentials_command.h"
 #include "app/launch/gateways.h"
+#include "app/launch/join.h"
 #include "app/launch/succession.h"
 #include "app/launch/succession_messages.h"
 #include "app/launch/up.h"
@@ -101,6 +102,26 @@ void add_up(CLI::App& app, int& exit_code) {
   command.callback([options, &exit_code] { exit_code = run_up(*options); });
 }
 
+void add_join(CLI::App& app, int& exit_code) {
+  auto options = std::make_shared<JoinOptions>();
+  PlantOptions& plant = options->up.plant;
+  CLI::App& command =
+      *app.add_subcommand("join", "Join a plant by dialling its hubs, and run this host's share");
+  command.footer("Examples:\n  fabric join fabric-invitation-... --dir run\n  fabric join --dir run");
+  command.add_option("invitation", options->invitation,
+                     "From `fabric invite`, or - to read it. Only the first time needs it");
+  command.add_option("--dir", plant.dir, "The folder for its identity, rings and logs")->required();
+  command.add_option("--lines", options->lines, "The interfaces for red and blue, such as eth0,wwan0")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->expected(1, 2);
+  command.add_option("--base-port", plant.base_port, "The first of the ports that it uses on loopback")
+      ->capture_default_str();
+  command.add_flag("--test-signal", plant.test_signal, "Give every generated source the judge's signal");
+  command.add_flag("--json", plant.json, "Print and log one JSON object a line");
+  command.callback([options, &exit_code] { exit_code = run_join(*options); });
+}
+
 void add_restart(CLI::App& app) {
   auto options = std::make_shared<RestartOptions>();
   CLI::App& command =
@@ -118,6 +139,7 @@ void add_restart(CLI::App& app) {
 
 void add_commands(CLI::App& app, int& exit_code) {
   add_up(app, exit_code);
+  add_join(app, exit_code);
   add_restart(app);
   add_credentials(app);
   add_role(app, Role::registry, "Run one replica of the registry", exit_code);

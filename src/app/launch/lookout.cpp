@@ -74,6 +74,7 @@ void note_not_new(const std::filesystem::path& dir) {
 
 Lookout::Lookout(const Plant& plant, PlantOptions options, const Credentials& credentials)
     : options_(std::move(options)),
+      identity_(read_identity(identity_path(options_.dir))),
       tls_(credentials.has_value()),
       access_(access_as(security::Rank::admin, credentials)),
       file_(plant.edition.started_with.value_or(plant.edition.digests.back())),
@@ -88,7 +89,24 @@ void Lookout::note_joined(const Standing& own, const Lineage& theirs) {
   others_ = {};
 }
 
+Lookout::Sighting Lookout::ask_hubs(const pb::HostIdentity& identity, const Plant& running, Later later) try {
+  if (runtime::true_now() < ask_others_at_) return {};
+  ask_others_at_ = runtime::true_now() + timing::kVisitPeriod;
+  const std::string record = fetch_hubs_edition(identity, visit_tag(running), timing::kTimeToVisit);
+  joined_ |= record.empty();
+  if (record.empty()) return {.confirmed = true};
+  const std::vector<std::uint64_t> theirs = digests_in(record);
+  const std::vector<std::uint64_t>& own = running.edition.digests;
+  if (theirs.size() < own.size() && std::equal(theirs.begin(), theirs.end(), own.begin()))
+    return {};  // it lags
+  if (follows(theirs, running.edition)) return {later == Later::none ? "" : record, false, true};
+  return {record, true, true};
+} catch (const HubsSilent&) {
+  return {};
+}
+
 Lookout::Sighting Lookout::look(const Plant& running, Later later) {
+  if (identity_) return ask_hubs(*identity_, running, later);
   const runtime::PortLayout layout(running, options_.base_port);
   const Standing own{running.edition, file_, last_restart(options_.dir), joined_, running.name, last_change_};
   std::vector<std::string> replicas;

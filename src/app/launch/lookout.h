@@ -4,6 +4,7 @@
 
 #include "app/launch/access.h"
 #include "app/launch/process.h"
+#include "app/launch/visit.h"
 #include "app/launch/witnesses.h"
 
 namespace fabric::launch {
@@ -52,10 +53,12 @@ class Lookout {
 
  private:
   Sighting ask(std::span<const std::string> urls, const Standing& own, Later later);
+  Sighting ask_hubs(const pb::HostIdentity& identity, const Plant& running, Later later);
   std::vector<std::string> next_others(const Plant& file);
   void note_joined(const Standing& own, const Lineage& theirs);
 
   PlantOptions options_;
+  std::optional<pb::HostIdentity> identity_;  // of a host that dials, and so can ask only its hubs
   bool tls_;
   http::Access access_;
   std::uint64_t file_;

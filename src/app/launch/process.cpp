@@ -16,10 +16,12 @@
 #include "app/launch/access.h"
 #include "app/launch/aired_file.h"
 #include "app/launch/disks.h"
+#include "app/launch/doorman.h"
 #include "app/launch/edition.h"
 #include "app/launch/estimate.h"
 #include "app/launch/fault_endpoint.h"
 #include "app/launch/gateway_watch.h"
+#include "app/launch/hosts_api.h"
 #include "app/launch/last_run.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
@@ -119,7 +121,8 @@ runtime::LoopOptions loop_options(const ProcessOptions& process, const Credentia
           credentials,
           process.free_cpu,
           !options.no_shared_memory,
-          options.kernel_forwarding};
+          options.kernel_forwarding,
+          read_identity(identity_path(options.dir))};
 }
 
 // Gives the calling thread, which is about to move media, its CPU and priority. Others keep out of its way.
@@ -260,6 +263,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
       .last_change = last_change(options.plant.dir),
       .vet = [&](const Plant& now,
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
+  const std::string link_key = credentials ? credentials->link_key() : "";
   const RunningRole role = start_role(
       plant, self, loop, loop.now(),
       {.storage = disk ? &*disk : nullptr,
@@ -273,7 +277,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
        .staged_file = staged_file(options.plant.dir, options.name),
        .round_trips = round_trip_disk(options.plant.dir, options.name, loop),
        .aired = aired_disk(options.plant.dir / "aired" / options.name,
-                           node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop)});
+                           node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop),
+       .add_routes = disk ? hosts_api({options.plant.dir, options.name}, link_key) : nullptr});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
     node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));
@@ -290,6 +295,12 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
          worker.context(), options.plant.dir, url_of, access_as(security::Rank::admin, credentials)},
         with_fault_endpoint(edition, loop, role.web));
   });
+  std::optional<Doorman> doorman;
+  if (credentials && options.role == Role::router) {
+    doorman.emplace(KeptRoster(options.plant.dir, options.name),
+                    Doorman::Surroundings{self, loop, worker.context(), *role.editions, url_of,
+                                          access_as(security::Rank::admin, credentials), link_key});
+  }
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);
     where.plain = plain_access(*credentials);

@@ -79,12 +79,35 @@ Readiness ask_readiness(const Plant& plant, const std::string& replica_url, cons
   http::BlockingClient client(replica_url, access);
   const json::array processes = fetch_list(client, "/api/v1/nodes");
   for (const json::value& process : processes) {
+    // A venue comes and goes, and may need an invitation from this host first.
+    const auto id = plant.process_ids.find(std::string(text(process, "name")));
+    if (id != plant.process_ids.end() && plant.processes[id->second].dials) continue;
     if (text(process, "status") != "alive") return {Readiness::starting, state_of(process)};
   }
   if (std::ranges::none_of(processes, leads)) return {Readiness::starting, "no replica leads"};
   return readiness_of(plant, fetch_list(client, "/api/v1/destinations?status=pending,marked,stale"), before);
 } catch (const std::exception& error) {
   return {Readiness::starting, fmt::format("{}: {}", replica_url, error.what())};
+}
+
+Readiness ask_if_dialled_in(const Plant& plant, ProcessId id, const std::string& url) try {
+  http::BlockingClient client(url);
+  const json::value vitals = fetch_json(client, "/console/vitals");
+  const Process& process = plant.processes[id];
+  std::set<std::string> silent;
+  bool heard = false;
+  for (PortId port = 0; port < process.ports.size(); ++port) {
+    const std::string& dial = plant.links[process.ports[port].link].dial;
+    if (dial.empty()) continue;
+    heard |= vitals.at("ports").at(port).at(0) == true;
+    silent.insert(dial);
+  }
+  if (!heard && !silent.empty())
+    return {Readiness::starting, fmt::format("no hub answers at {}", fmt::join(silent, " or "))};
+  if (vitals.at("locked") != true) return {Readiness::starting, process.name + " does not know the time yet"};
+  return {Readiness::playing};
+} catch (const std::exception& error) {
+  return {Readiness::starting, fmt::format("{}: {}", url, error.what())};
 }
 
 std::optional<std::string> ask_why_recovery_is_needed(const std::string& replica_url,

@@ -29,6 +29,10 @@ Readiness readiness_of(const Plant& plant, const boost::json::array& unsettled, 
 Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access,
                         const Readiness& before);
 
+// For a process on a host that dials, which cannot ask a replica: whether it has a link to a hub, and the
+// time.
+Readiness ask_if_dialled_in(const Plant& plant, ProcessId id, const std::string& url);
+
 // Why that replica cannot lead until the operator acts, if it says so. This needs the admin's access.
 std::optional<std::string> ask_why_recovery_is_needed(const std::string& replica_url,
                                                       const http::Access& access);

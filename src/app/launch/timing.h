@@ -30,6 +30,13 @@ inline constexpr auto kTimeToFetchEdition = 10s;  // likewise
 inline constexpr auto kPauseForOthers = 1s;
 inline constexpr auto kTimeToWitness = 500ms;  // a start waits this long for a process that is down
 
+// Hosts that dial in.
+inline constexpr auto kHubExchangePeriod = 1s;  // so a revocation takes this long to reach a hub
+inline constexpr auto kHubWordLasts = 4s;       // then a replica no longer knows how its lines are
+inline constexpr auto kTimeToReachHub = 20s;    // a person is waiting
+inline constexpr auto kTimeToVisit = 3s;        // `up` is held meanwhile
+inline constexpr auto kVisitPeriod = 5s;        // between looks at a hub's edition
+
 // Handing a node over.
 inline constexpr Nanos kTimeToWelcome = 5s;       // a predecessor that is silent for longer has hung
 inline constexpr Nanos kSuccessorPortLook = 1ms;  // short, since the successor waits for the port

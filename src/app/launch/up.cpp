@@ -138,8 +138,9 @@ class Supervisor {
       follow_edition();
       if (spans_hosts_) std::erase_if(unheard_, std::bind_front(&Supervisor::answers, this));
       const ProcessId replica = plant_->replicas[turn % plant_->replicas.size()];
-      readiness =
-          ask_readiness(*plant_, url_of(replica), access_as(security::Rank::viewer, credentials_), readiness);
+      readiness = dials_ ? readiness_here()
+                         : ask_readiness(*plant_, url_of(replica),
+                                         access_as(security::Rank::viewer, credentials_), readiness);
       for (const Children::Ending& ending : reap()) {
         if (tries_again(ending)) continue;
         if (!is_failed_start(ending)) {
@@ -152,6 +153,7 @@ class Supervisor {
       }
       if (readiness.stage == Readiness::playing) return true;
       const auto awaited = [&] {
+        if (dials_) return readiness.awaited;
         return ask_why_recovery_is_needed(url_of(replica), access_as(security::Rank::admin, credentials_))
             .value_or(readiness.awaited);
       };
@@ -172,7 +174,7 @@ class Supervisor {
     write_listing();
     fs::remove(early_listing_path(options_));
     const std::string logs = options_.dir / "logs";
-    const std::string console = url_of(plant_->replicas[0]) + '/';
+    const std::string console = layout_.url(*plant_, plant_->replicas[0], credentials_ || dials_) + '/';
     herald_.news(
         "playing",
         fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}", plant_->name,
@@ -208,7 +210,15 @@ class Supervisor {
     herald_.trouble("ended", ending.account, {{"process", ending.name}, {"clean", ending.clean}});
   }
 
-  bool is_new_host() const { return spans_hosts_ && last_restart(options_.dir) == PlantTime{}; }
+  bool is_new_host() const { return spans_hosts_ && !dials_ && last_restart(options_.dir) == PlantTime{}; }
+
+  Readiness readiness_here() const {
+    for (const ProcessId id : here_) {
+      if (Readiness found = ask_if_dialled_in(*plant_, id, url_of(id)); found.stage != Readiness::playing)
+        return found;
+    }
+    return {Readiness::playing};
+  }
 
   bool answers(ProcessId id) const {
     http::BlockingClient client(url_of(id), access_as(security::Rank::viewer, credentials_));
@@ -478,6 +488,7 @@ class Supervisor {
   std::string last_failure_;
   bool announced_ = false;
   std::vector<ProcessId> here_;
+  bool dials_ = spans_hosts_ && plant_->processes[here_.front()].dials;
   Credentials credentials_;
   Lookout lookout_{*plant_, options_, credentials_};
   Nanos look_interval_ = readiness_interval(*plant_);  // at least

@@ -69,6 +69,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
       [self, &io, &replica,
        editor = editions::Editor{replica.registry().wake(now), *role.editions, *notice, options.hooks},
        threads = options.web_context != nullptr, url_of = options.url_of, in_background = worker->poster(),
+       add_routes = options.add_routes,
        relay = api::Relay{options.web_context, options.as_admin}](const Plant& edition) {
         api::ProcessView view = view_of(edition, self, io, replica);
         view.threads = threads;
@@ -80,6 +81,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
               editions::add_routes(router, front, editor);
               nmos_node::add_settings_api(router, front);
               api::add_measure_route(router, view, replica.clock(), relay);
+              if (add_routes) add_routes(router, edition);
             });
         return api::make_handler(std::move(routes), edition);
       };

@@ -14,6 +14,10 @@
 
 namespace fabric {
 
+namespace api {
+class Router;
+}
+
 namespace log {
 class Storage;
 }
@@ -36,7 +40,8 @@ struct RoleOptions {
   editions::Hooks hooks;
   nmos_node::StagedFile staged_file;
   clock::RoundTripDisk round_trips;
-  AiredDisk aired;  // of a node
+  AiredDisk aired;                                                  // of a node
+  std::function<void(api::Router&, const Plant&)> add_routes = {};  // to a replica's API, for each edition
 };
 
 struct RunningRole {

@@ -121,8 +121,9 @@ KernelForwarding::~KernelForwarding() = default;
 void KernelForwarding::take_edition(const Plant& plant) {
   const auto& ports = plant.processes[self_].ports;
   for (PortId port = ways_.size(); port < ports.size(); ++port) {
+    // The kernel has no keys, so to it an encrypted link leads nowhere.
     const auto [own, peer] = links_.ends_of(port, Traffic::live);
-    ways_.push_back({own, peer, plant.links[ports[port].link].mtu});
+    ways_.push_back({own, links_.tunnel(port) != nullptr ? own : peer, plant.links[ports[port].link].mtu});
   }
   const auto leaves_host = [](const Way& way) {
     return !way.peer.loopback() && way.peer.host() != way.own.host();
@@ -163,6 +164,7 @@ void KernelForwarding::adopt_survey(std::size_t ways) {
   if (!found_.programs) return;
   rows_ = found_.programs->rows();
   for (PortId id = std::exchange(ports_, std::span(found_.programs->ports(), ways)).size(); id < ways; ++id) {
+    if (links_.tunnel(id) != nullptr) continue;
     const auto [own_clock, peer_clock] = links_.ends_of(id, Traffic::clock);
     KernelPort& port = ports_[id];
     port.own_host = ways_[id].own.host();

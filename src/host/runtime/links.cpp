@@ -1,5 +1,6 @@
 #include "host/runtime/links.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include "host/runtime/tenure.h"
 #include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
+#include "host/security/derive.h"
 #include "plant/networks.h"
 
 namespace fabric::runtime {
@@ -21,6 +23,13 @@ constexpr std::size_t kPoolBytes = std::size_t{12} << 30;
 constexpr std::size_t kMaxHeldBack = 1 << 18;
 constexpr std::size_t kMaxClockBytes = 1536;  // on the error queue a message has its link headers too
 constexpr std::size_t kMaxDepartures = 256;
+constexpr std::size_t kMostStrangersNamed = 8;
+constexpr Nanos kTunnelPeriod = 25ms;
+
+// An end that waits to be called has nothing else to send. This opens a stateful firewall to the call, and
+// shows the neighbour any NAT between them.
+constexpr std::uint8_t kKnock[] = {security::kHandshakeKind};
+constexpr Nanos kKnockPeriod = 1s;
 
 // A flood on one socket must leave the machine time to poll.
 constexpr int kMaxReceivesAtOnce = 512;
@@ -44,10 +53,11 @@ bool ends_with(Bytes whole, Bytes end) {
 }  // namespace
 
 Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults,
-             std::string key)
+             std::string key, std::optional<pb::HostIdentity> identity)
     : faults_(faults),
-      key_(std::move(key)),
+      key_(identity ? security::derive(identity->key(), "links within the host") : std::move(key)),
       relays_(plant.processes[self].role == Role::router),
+      lines_(std::move(identity)),
       pool_(kPoolBytes),
       clock_batch_(kMaxClockBytes) {
   for (Nanos waited{0};; waited += timing::kPortLook) {
@@ -68,6 +78,7 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
   const auto group_of = [&](const Port& port) {
     return Group(interface_on(process, plant.links[port.link]).address, layout.set_of(port.link));
   };
+  lines_.open_sockets(plant, self, added);
   std::vector<Group> groups = groups_;
   std::vector<Socket> opened;
   for (const Port& port : added) {
@@ -89,7 +100,17 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
     Neighbour neighbour{
         static_cast<std::size_t>(std::ranges::find(groups_, group_of(port)) - groups_.begin())};
     const std::string host = interface_on(plant.processes[port.peer], plant.links[port.link]).address;
+    const Link& link = plant.links[port.link];
+    if (!link.dial.empty()) {
+      neighbour.tunnel = &lines_.add(plant, self, neighbours_.size());
+    } else if (link.encrypted && !key_.empty()) {
+      const auto [caller, called] = std::minmax(process.name, plant.processes[port.peer].name);
+      const std::string purpose =
+          fmt::format("encrypted link {}/{}/{}", caller, called, layout.set_of(port.link));
+      neighbour.tunnel = &tunnels_.emplace_back(0, caller == process.name, security::derive(key_, purpose));
+    }
     for (const Traffic traffic : kTraffic) {
+      if (!link.dial.empty()) break;
       const Address address(host, layout.udp_port(port.peer, layout.set_of(port.link), traffic));
       neighbour.addresses[index(traffic)] = address;
       socket(neighbour.group, traffic).ports[address.key()] = neighbours_.size();
@@ -98,6 +119,8 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
     neighbours_.push_back(neighbour);
     if (!key_.empty()) seals_.emplace_back(key_, port.link, self, port.peer);
   }
+  for (PortId id = 0; id < neighbours_.size(); ++id)
+    neighbours_[id].removed = plant.links[process.ports[id].link].removed;
   if (pipes_) pipes_->take_edition(plant, self, layout);
 }
 
@@ -114,7 +137,12 @@ void Links::open_pipes(bool open) {
 
 void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   const Traffic traffic = lane == Lane::live ? Traffic::live : Traffic::urgent;
-  const Neighbour& to = neighbours_[port];
+  if (security::Tunnel* through = tunnel(port)) {
+    through->close(
+        index(traffic), datagrams, !is_dialled(port),
+        [this, way = std::pair(port, traffic)](Datagrams closed) { put(way.first, way.second, closed); });
+    return;
+  }
   if (!seals_.empty() && needs_seal(traffic, datagrams.bytes)) {
     datagrams = {seals_[port].close(index(traffic), datagrams.bytes)};
   }
@@ -123,24 +151,39 @@ void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
     counts_.pipe_bytes_sent += datagrams.bytes.size();
     return;
   }
+  put(port, traffic, datagrams);
+}
+
+void Links::put(PortId port, Traffic traffic, Datagrams datagrams) {
   ++counts_.sends;
   counts_.bytes_sent += datagrams.bytes.size();
+  if (is_dialled(port)) return lines_.send(port, datagrams);
+  const Neighbour& to = neighbours_[port];
   socket(to.group, traffic).outlet.send(to.addresses[index(traffic)], datagrams);
 }
 
 void Links::send_clock(PortId port, Bytes message, std::uint32_t token) {
-  Outlet& outlet = socket(neighbours_[port].group, Traffic::clock).outlet;
-  const Address& to = neighbours_[port].addresses[index(Traffic::clock)];
+  if (security::Tunnel* through = tunnel(port)) {
+    through->close(index(Traffic::clock), {message}, false,
+                   [&](Datagrams closed) { put_clock(port, closed.bytes, token); });
+    return;
+  }
   if (!seals_.empty()) message = seals_[port].close(index(Traffic::clock), message);
   if (const TrueTime left = true_now(); pipes_ && pipes_->send(port, Traffic::clock, {message})) {
     ++counts_.pipe_sends;
     if (token != 0) departed_.push_back({port, token, left});
     return;
   }
+  put_clock(port, message, token);
+}
+
+void Links::put_clock(PortId port, Bytes message, std::uint32_t token) {
+  Outlet& outlet = socket(neighbours_[port].group, Traffic::clock).outlet;
+  const Address& to = neighbours_[port].addresses[index(Traffic::clock)];
   ++counts_.sends;
   if (token == 0) {
-    outlet.send(to, {message});
-  } else if (outlet.send_stamped(to, message)) {
+    is_dialled(port) ? lines_.send(port, {message}) : void(outlet.send(to, {message}));
+  } else if (is_dialled(port) ? lines_.send_stamped(port, message) : outlet.send_stamped(to, message)) {
     departures_.push_back({port, token, {message.begin(), message.end()}});
   }
   if (departures_.size() > kMaxDepartures) {
@@ -181,11 +224,12 @@ void Links::report_departures(const Oscillator& oscillator, Machine& machine) {
       descriptors.push_back(udp.descriptor());
     });
   }
+  if (!lines_.empty()) std::ranges::copy(lines_.stamping_descriptors(), std::back_inserter(descriptors));
   for (const int descriptor : descriptors) report_departures(descriptor, oscillator, machine);
 }
 
 std::vector<int> Links::urgent_descriptors() const {
-  std::vector<int> descriptors;
+  std::vector<int> descriptors = lines_.descriptors();
   for (std::size_t i = 0; i < sockets_.size(); ++i) {
     const Traffic traffic = kTraffic[i % kChannels];
     if (quiet_ || traffic == Traffic::urgent || (traffic == Traffic::live && wakes_for_live()))
@@ -199,9 +243,32 @@ void Links::receive(bool urgent) {
   stamps_.update(now, realtime_to_true());
   backlogged_ = false;
   if (urgent || !quiet_) receive_sockets(urgent);
+  if (urgent && !lines_.empty()) receive_lines(now);
+  if (now >= poll_tunnels_at_ && tenure::on_air()) poll_tunnels(now);
   quiet_ = pipes_ && pipes_->has_every_link() && now > socket_used_at_ + timing::kQuietAfter;
   if (pipes_ && tenure::on_air()) pipes_->receive();
   plan_drain(now);
+}
+
+void Links::poll_tunnels(TrueTime now) {
+  poll_tunnels_at_ = now + kTunnelPeriod;
+  const bool knocks = now >= knock_at_;
+  if (knocks) knock_at_ = now + kKnockPeriod;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    if (tunnel(port) == nullptr || neighbours_[port].removed) continue;
+    if (const std::string flight = tunnel(port)->poll(now); !flight.empty())
+      put(port, Traffic::urgent, {security::as_bytes(flight)});
+    if (knocks && !is_dialled(port) && !tunnel(port)->calls() && !tunnel(port)->has_keys())
+      put(port, Traffic::urgent, {kKnock});
+  }
+}
+
+void Links::receive_lines(TrueTime now) {
+  backlogged_ |= lines_.receive(
+      now, [this] { return live_room_.space(); },
+      [this](PortId port, std::size_t channel, const Received& plain) {
+        admit(port, kTraffic[channel], plain, live_room_.keep(plain.bytes.size()), nullptr);
+      });
 }
 
 void Links::meet_neighbours() {
@@ -311,8 +378,53 @@ void Links::admit(std::size_t socket, const Received& received, const BufferHold
   bytes_before_window_ += counts_.bytes_received - before;
 }
 
-void Links::admit(const Socket& socket, Traffic traffic, const Received& received) {
-  admit(socket, traffic, received, room_for(traffic).keep(received.bytes.size()), nullptr);
+// A flight is sent alone, but GRO may put it anywhere in a batch. It is taken out.
+void Links::shake_hands(const Socket& socket, Received& received) {
+  const auto port = socket.ports.find(received.from.key());
+  if (port == socket.ports.end() || tunnel(port->second) == nullptr) return;
+  MutableBytes& bytes = received.bytes;
+  for (std::size_t at = 0; at < bytes.size();) {
+    const std::size_t size = std::min(received.segment, bytes.size() - at);
+    if (bytes[at] != security::kHandshakeKind) {
+      at += size;
+      continue;
+    }
+    const std::string next =
+        size > sizeof kKnock ? tunnel(port->second)->on_handshake(true_now(), bytes.subspan(at, size)) : "";
+    if (!next.empty()) put(port->second, Traffic::urgent, {security::as_bytes(next)});
+    std::memmove(bytes.data() + at, bytes.data() + at + size, bytes.size() - at - size);
+    bytes = bytes.first(bytes.size() - size);
+  }
+}
+
+bool Links::decrypt(std::size_t socket, Received& received) {
+  return decrypt(sockets_[socket], traffic_of(socket), received);
+}
+
+bool Links::decrypt(const Socket& socket, Traffic traffic, Received& received) const {
+  if (tunnels_.empty()) return true;
+  const auto port = socket.ports.find(received.from.key());
+  if (port == socket.ports.end() || tunnel(port->second) == nullptr) return true;
+  const auto opened =
+      tunnel(port->second)->open(true_now(), index(traffic), received.bytes, received.segment);
+  received.bytes = opened.bytes;
+  received.segment = opened.segment;
+  return !opened.bytes.empty();
+}
+
+void Links::note_stranger(const Address& from) {
+  ++counts_.strangers;
+  if (strangers_named_.size() == kMostStrangersNamed || !strangers_named_.insert(from.host()).second) return;
+  spdlog::warn(
+      "datagrams come from {}, which is no neighbour's address and port. If that is a NAT's, the link needs "
+      "a `dial`",
+      from.text());
+}
+
+void Links::admit(const Socket& socket, Traffic traffic, Received received) {
+  if (traffic == Traffic::urgent && !tunnels_.empty()) shake_hands(socket, received);
+  if (decrypt(socket, traffic, received))
+    admit(socket, traffic, received, room_for(traffic).keep(received.bytes.size()), nullptr);
   socket_used_at_ = true_now();
 }
 
@@ -337,12 +449,14 @@ void Links::admit(PortId port, TrueTime came, const PipeReader::Batch& batch) {
 
 void Links::admit(const Socket& socket, Traffic traffic, const Received& received, const BufferHold& hold,
                   Siding* siding) {
-  DueQueue<Arrival>& queue = siding != nullptr ? siding->held_back : queue_for(traffic);
   const auto port = socket.ports.find(received.from.key());
-  if (port == socket.ports.end()) {
-    ++counts_.strangers;
-    return;
-  }
+  if (port == socket.ports.end()) return note_stranger(received.from);
+  admit(port->second, traffic, received, hold, siding);
+}
+
+void Links::admit(PortId port, Traffic traffic, const Received& received, const BufferHold& hold,
+                  Siding* siding) {
+  DueQueue<Arrival>& queue = siding != nullptr ? siding->held_back : queue_for(traffic);
   if (received.bytes.empty() || received.truncated) {
     ++counts_.malformed;
     return;
@@ -352,15 +466,15 @@ void Links::admit(const Socket& socket, Traffic traffic, const Received& receive
     ++counts_.stamps_missing;
     return;
   }
-  if (traffic == Traffic::live) mark_if_by_kernel(port->second, received);
+  if (traffic == Traffic::live && tunnel(port) == nullptr) mark_if_by_kernel(port, received);
   ++counts_.receives;
   counts_.bytes_received += received.bytes.size();
 
   // A stamp reads as the future if the date was stepped just now, and must not hold up the link.
   const TrueTime now = true_now();
   const TrueTime came = received.stamp ? std::min(now, stamps_.read(now, *received.stamp)) : now;
-  if (pipes_ && siding == nullptr) pipes_->receive(port->second, came);  // as a link leaves its pipe
-  admit({port->second, traffic, came, hold, queue, siding}, received.bytes, received.segment);
+  if (pipes_ && siding == nullptr) pipes_->receive(port, came);  // as a link leaves its pipe
+  admit({port, traffic, came, hold, queue, siding}, received.bytes, received.segment);
 }
 
 void Links::admit(const Entry& entry, MutableBytes bytes, std::size_t segment) {
@@ -368,7 +482,7 @@ void Links::admit(const Entry& entry, MutableBytes bytes, std::size_t segment) {
   const std::size_t most = segment * kMaxBatchDatagrams;
   for (std::size_t at = 0; at < bytes.size(); at += most) {
     const MutableBytes part = bytes.subspan(at, std::min(most, bytes.size() - at));
-    seals_.empty() ? hold_back(entry, part, segment) : unseal(entry, part, segment);
+    is_sealed(entry.port) ? unseal(entry, part, segment) : hold_back(entry, part, segment);
   }
 }
 
@@ -464,7 +578,7 @@ std::size_t Links::receiving_sockets() const {
 }
 
 std::uint64_t Links::overflows() const {
-  std::uint64_t overflows = 0;
+  std::uint64_t overflows = lines_.overflows();
   for (const Socket& socket : sockets_)
     overflows += socket.outlet.socket().overflows() + socket.inlet.overflows();
   return overflows;
@@ -473,6 +587,18 @@ std::uint64_t Links::overflows() const {
 void Links::count(const CounterSink& sink, const Beside& beside) const {
   Outlet::Counts sent = beside.outlets;
   for (const Socket& socket : sockets_) sent += socket.outlet.counts();
+  sent += lines_.outlet_counts();
+  security::Tunnel::Counts tunnelled = lines_.visit_counts();
+  std::uint64_t without_keys = 0;
+  for (const Neighbour& each : neighbours_) {
+    if (each.tunnel == nullptr) continue;
+    tunnelled += each.tunnel->counts();
+    without_keys += each.removed || each.tunnel->has_keys() ? 0 : 1;
+  }
+  sink("links_without_keys", without_keys);
+  sink("link_handshakes", tunnelled.handshakes);
+  sink("link_addresses_changed", lines_.moves());
+  sink("datagrams_without_key", tunnelled.keyless);
   sink("socket_overflows", overflows() + beside.overflows + (pipes_ ? pipes_->overflows() : 0));
   sink("pipes", pipes_ ? pipes_->sending() : 0);
   sink("pipe_sends", counts_.pipe_sends);
@@ -486,9 +612,9 @@ void Links::count(const CounterSink& sink, const Beside& beside) const {
   sink("socket_receives", counts_.receives);
   sink("socket_bytes_sent", counts_.bytes_sent + beside.bytes_sent);
   sink("socket_bytes_received", counts_.bytes_received);
-  sink("datagrams_from_strangers", counts_.strangers);
-  sink("datagrams_forged", counts_.forged);
-  sink("datagrams_replayed_or_early", counts_.stale);
+  sink("datagrams_from_strangers", counts_.strangers + lines_.strangers());
+  sink("datagrams_forged", counts_.forged + tunnelled.forged);
+  sink("datagrams_replayed_or_early", counts_.stale + tunnelled.replayed);
   sink("datagrams_of_bad_size", counts_.malformed);
   sink("datagrams_without_memory", counts_.no_memory);
   sink("datagrams_lost_by_injection", counts_.injected_losses);

@@ -3,6 +3,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "base/io/counters.h"
@@ -11,6 +12,7 @@
 #include "host/runtime/chunk_pool.h"
 #include "host/runtime/due_queue.h"
 #include "host/runtime/layout.h"
+#include "host/runtime/lines.h"
 #include "host/runtime/pipes.h"
 #include "host/runtime/socket_bank.h"
 #include "host/runtime/stamp_clock.h"
@@ -33,8 +35,10 @@ class Links {
     boost::container::flat_map<PortId, TrueTime> last_due;
   };
 
-  // With a `key`, clock messages and trunk control datagrams are sealed.
-  Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults, std::string key);
+  // With a `key`, links between hosts are encrypted. On the others, clock messages and trunk control
+  // datagrams are sealed. A host that dials has an `identity` in its place.
+  Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults, std::string key,
+        std::optional<pb::HostIdentity> identity = {});
 
   // Throws, with nothing changed, if a port cannot be had.
   void take_edition(const Plant& plant, ProcessId self, const PortLayout& layout);
@@ -76,10 +80,16 @@ class Links {
   static Traffic traffic_of(std::size_t socket) { return static_cast<Traffic>(socket % kChannels); }
   std::pair<std::size_t, Address> way_to(PortId port, Lane lane) const;
   ChunkPool& pool() { return pool_; }
+  bool decrypt(std::size_t socket, Received& received);  // for any thread; false if nothing is left of it
   void admit(std::size_t socket, const Received& received, const BufferHold& hold, Siding& siding);
+
+  security::Tunnel* tunnel(PortId port) const { return neighbours_[port].tunnel; }  // if it is encrypted
+  bool is_dialled(PortId port) const { return lines_.has(port); }
+  Lines& lines() { return lines_; }
 
   std::pair<Address, Address> ends_of(PortId port, Traffic traffic) const;  // its own, and the neighbour's
 
+  std::size_t port_count() const { return neighbours_.size(); }
   std::span<security::Seal> seals() { return seals_; }  // by port, or none
 
   void tend(TrueTime now);  // about once a second
@@ -97,6 +107,8 @@ class Links {
   struct Neighbour {
     std::size_t group = 0;
     std::array<Address, kChannels> addresses;
+    security::Tunnel* tunnel = nullptr;
+    bool removed = false;
   };
   struct Entry {  // how a batch came in
     PortId port = 0;
@@ -132,6 +144,14 @@ class Links {
   }
   static std::size_t index(Traffic traffic) { return static_cast<std::size_t>(traffic); }
 
+  bool is_sealed(PortId port) const { return !seals_.empty() && tunnel(port) == nullptr; }
+  void put(PortId port, Traffic traffic, Datagrams datagrams);
+  void put_clock(PortId port, Bytes message, std::uint32_t token);
+  void poll_tunnels(TrueTime now);
+  void receive_lines(TrueTime now);
+  void shake_hands(const Socket& socket, Received& received);
+  bool decrypt(const Socket& socket, Traffic traffic, Received& received) const;
+  void note_stranger(const Address& from);
   void report_departures(int socket, const Oscillator& oscillator, Machine& machine);
   void plan_drain(TrueTime now);
   void deepen_trunks();
@@ -140,9 +160,10 @@ class Links {
   bool receive_more();
   void hand_over(TrueTime now, const Oscillator& oscillator, Machine& machine);
   void receive_clocks(Socket& socket);
-  void admit(const Socket& socket, Traffic traffic, const Received& received);
+  void admit(const Socket& socket, Traffic traffic, Received received);
   void admit(const Socket& socket, Traffic traffic, const Received& received, const BufferHold& hold,
              Siding* siding);
+  void admit(PortId port, Traffic traffic, const Received& received, const BufferHold& hold, Siding* siding);
   void admit(PortId port, TrueTime came, const PipeReader::Batch& batch);
   void admit(const Entry& entry, MutableBytes bytes, std::size_t segment);
   DueQueue<Arrival>& queue_for(Traffic traffic) {
@@ -156,7 +177,12 @@ class Links {
   std::string key_;
   bool relays_;  // and so keeps backfill
   std::vector<Neighbour> neighbours_;
-  std::vector<security::Seal> seals_;  // by port, or none
+  std::vector<security::Seal> seals_;     // by port, or none
+  std::deque<security::Tunnel> tunnels_;  // of links that are not dialled
+  Lines lines_;
+  TrueTime poll_tunnels_at_;
+  TrueTime knock_at_;
+  std::set<std::uint32_t> strangers_named_;
   std::vector<Group> groups_;
   std::vector<Socket> sockets_;  // kChannels for each group
   std::size_t receive_limit_ = kWantedBufferBytes;

@@ -38,7 +38,8 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       layout_(plant, options.base_port),
       oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
       faults_(plant, self, options.seed),
-      links_(plant, self, layout_, faults_, options.credentials ? options.credentials->link_key() : ""),
+      links_(plant, self, layout_, faults_, options.credentials ? options.credentials->link_key() : "",
+             options.identity),
       shards_(links_, oscillator_, footing_),
       edges_(process_, plant.dscp, rtp_source_port(plant, layout_, self)),
       metronomes_(oscillator_, footing_),
@@ -79,6 +80,11 @@ void Loop::watch_sockets() {
 void Loop::tend_sockets(TrueTime now) {
   tend_at_ = now + 1s;
   links_.tend(now);
+  if (links_.lines().tend(now)) {
+    sleeper_.watch_sockets({});
+    links_.lines().redial(now);
+    watch_sockets();
+  }
   if (kernel_) kernel_->tend();
   shards_.tend(now);
   edges_.tend(now);

@@ -36,8 +36,9 @@ struct LoopOptions {
   std::optional<security::Credentials> credentials;
   std::optional<int>
       disk_cpu;  // the kernel ends a write on the CPU that began it, and media would starve that
-  bool shared_memory = false;      // for links within the host
-  bool kernel_forwarding = false;  // for a router's big flows, where the host allows it
+  bool shared_memory = false;                     // for links within the host
+  bool kernel_forwarding = false;                 // for a router's big flows, where the host allows it
+  std::optional<pb::HostIdentity> identity = {};  // of a host that dials
 };
 
 // The machine's thread sleeps in one call, on the urgent sockets and the mailbox. Everything else is
@@ -67,6 +68,7 @@ class Loop final : public Io {
   const Edges& edges() const { return edges_; }
 
   FaultInjector& faults() { return faults_; }
+  Lines& lines() { return links_.lines(); }
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
   void send_big(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams) override {

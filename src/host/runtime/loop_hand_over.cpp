@@ -51,6 +51,9 @@ std::string Loop::write_hand_over() {
   const TrueTime now = true_now();
   std::ostringstream out;
   out << epoch_ns(now) << ' ' << epoch_ns(oscillator_.read(now)) << ' ' << links_.receiving_sockets();
+  for (PortId port = 0; port < links_.port_count(); ++port) {
+    if (security::Tunnel* tunnel = links_.tunnel(port)) tunnel->save(out);
+  }
   for (const security::Seal& seal : links_.seals()) seal.save(out);
   if (!links_.seals().empty()) out << ' ' << links_.seals().front().key_mark();
   return out.str();
@@ -67,6 +70,9 @@ std::string Loop::inherit(const std::string& handed) {
   if (epoch_ns(oscillator_.read(TrueTime{Nanos{time}})) != reading)
     return "the successor's simulated oscillator differs: it has another --seed, or the node's was given a "
            "fault";
+  for (PortId port = 0; port < links_.port_count(); ++port) {
+    if (security::Tunnel* tunnel = links_.tunnel(port)) tunnel->restore(true_now(), in);
+  }
   for (security::Seal& seal : links_.seals()) seal.restore(in);
   if (std::uint64_t mark = 0;
       !links_.seals().empty() && in >> mark && mark != links_.seals().front().key_mark())

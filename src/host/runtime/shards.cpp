@@ -115,11 +115,20 @@ void Shards::drop_input(const UdpSocket& socket) {
 
 void Shards::send(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams) {
   if (!usable_) return links_.send_trunk(port, lane, datagrams);
+  security::Tunnel* tunnel = links_.tunnel(port);
+  if (tunnel == nullptr) return put(port, lane, stream, datagrams);
+  const Traffic traffic = lane == Lane::live ? Traffic::live : Traffic::urgent;
+  tunnel->close(static_cast<std::size_t>(traffic), datagrams, !links_.is_dialled(port),
+                [&](Datagrams closed) { put(port, lane, stream, closed); });
+}
+
+void Shards::put(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams) {
   const auto [socket, to] = links_.way_to(port, lane);
   Shard& shard = shards_[socket][stream % shards_[socket].size()];
   const std::lock_guard lock(shard.sending);
   ++shard.sends;
   shard.bytes_sent += datagrams.bytes.size();
+  if (links_.is_dialled(port)) return links_.lines().send(port, datagrams);
   if (!to.loopback()) shard.outlet.socket().set_time_to_live(time_to_live_of(stream));
   shard.outlet.send(to, datagrams);
 }
@@ -189,6 +198,10 @@ void Shards::deliver(Machine& machine) {
 // Returns whether more may wait.
 bool Shards::take_turn(Hand& hand, Shard& shard, Machine& machine) {
   const bool more = receive(hand, shard.inlet);
+  // Before the machine lock, so that the threads share the work.
+  for (Received& received : hand.received) {
+    if (!links_.decrypt(shard.socket, received)) received.bytes = {};
+  }
   show(hand, shard, machine);
   for (const auto& job : hand.jobs) job();
   hand.jobs.clear();
@@ -226,7 +239,7 @@ void Shards::show(Hand& hand, Shard& shard, Machine& machine) {
   for (const Received& received : hand.received) {
     shard.last_bytes += received.bytes.size();
     shard.counted += received.bytes.size() + kSocketOverhead;
-    links_.admit(shard.socket, received, hand.chunk.hold, shard.siding);
+    if (!received.bytes.empty()) links_.admit(shard.socket, received, hand.chunk.hold, shard.siding);
   }
 
   const TrueTime now = true_now();

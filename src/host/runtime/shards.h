@@ -86,6 +86,7 @@ class Shards {
     std::vector<std::function<void()>> jobs;
   };
 
+  void put(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams);
   void listen(Shard& shard) const;
   std::size_t list_ready(TrueTime now);
   bool take_turn(Hand& hand, Shard& shard, Machine& machine);

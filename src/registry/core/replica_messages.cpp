@@ -5,6 +5,7 @@
 #include "control/timing.h"
 #include "registry/as_run/recorder.h"
 #include "registry/core/replica.h"
+#include "registry/core/venue_limits.h"
 
 namespace fabric::registry {
 namespace {
@@ -171,7 +172,8 @@ void Replica::on_request(ProcessId from, const pb::Request& message) {
     ++context.counts.malformed;
   } else if (context.plant.processes[from].role == Role::node) {
     on_activation(from, message, std::move(*request));
-  } else if (!request->dry_run && check_request(*request, message.cancel()).empty()) {
+  } else if (!context.plant.processes[from].dials && !request->dry_run &&
+             check_request(*request, message.cancel()).empty()) {
     // Its replica repeats it, and has a fresh ticket by then.
     const auto expires = end_of_life(context.evidence.clock(), message);
     if (!expires || *expires <= context.steady()) return publisher_.probe(from);
@@ -197,6 +199,10 @@ void Replica::on_activation(ProcessId node, const pb::Request& message, SalvoReq
     }
     context.channel.send(node, out);
   };
+  if (context.plant.processes[node].dials) {
+    if (const auto why = why_beyond_venue(context.plant, node, request, message.cancel()); !why.empty())
+      return answer(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::string(why)));
+  }
   // A request that the network held back for long is one whose client has stopped waiting.
   const auto ticket = context.evidence.clock().redeem(message.echo());
   if (!ticket || context.steady() - *ticket > timing::kContact) return;

@@ -14,6 +14,7 @@ void write_rate(JsonText& json, Rate rate) {
 void write_process(JsonText& json, const Process& process) {
   json.open('{').key("name").text(process.name).key("role").plain(name_of(process.role));
   json.key("site").text(process.site).key("host_clock").flag(process.clock.host.has_value());
+  if (process.dials) json.key("dials").flag(true);
   json.key("links").open('[');
   for (const Port& port : process.ports) json.number(port.link);
   json.close(']').close('}');

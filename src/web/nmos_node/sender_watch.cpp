@@ -70,6 +70,7 @@ SenderWatch::SenderWatch(Service& service, std::function<void(const Senders&)> o
 void SenderWatch::list_replicas() {
   const Surroundings& with = service_.surroundings();
   replicas_.clear();
+  if (service_.plant().processes[with.self].dials) return;  // at a replica's address it might find a stranger
   for (const ProcessId replica : service_.plant().replicas)
     replicas_.emplace_back(with.context, with.resources.url_of(replica), with.access);
 }

@@ -30,10 +30,14 @@ add_test(NAME launch.kernel_forwarding COMMAND ${own_cpus} /usr/bin/python3 -B $
 set_tests_properties(launch.kernel_forwarding PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4
                      ENVIRONMENT "PYTHONPATH=${PROJECT_SOURCE_DIR}/bench;FABRIC_BUILD=${PROJECT_BINARY_DIR}")
 
+add_test(NAME launch.venue COMMAND ${own_cpus} /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/venue.py $<TARGET_FILE:fabric>)
+set_tests_properties(launch.venue PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600
+                     ENVIRONMENT "PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
+
 foreach(suite MissedChange LostRegistry ComingBack Restarts Crashes PowerCut Users Names InputPorts KeptPorts Supervising Commands)
   add_test(NAME launch.SeveralHosts.${suite} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/several_hosts.py ${suite})
   set_tests_properties(launch.SeveralHosts.${suite} PROPERTIES TIMEOUT 600
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
 endforeach()
 
-covers_glue(launch.two_hosts launch.kernel_forwarding)
+covers_glue(launch.two_hosts launch.venue launch.kernel_forwarding)

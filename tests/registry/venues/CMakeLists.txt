@@ -1,0 +1,1 @@
+fabric_test(venues fabric_roles fabric_sim)
