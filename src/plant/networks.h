@@ -40,6 +40,12 @@ DialAddress parse_dial(const std::string& text);
 // Which of its host's two lines a dialled link takes.
 inline std::uint32_t line_of(const Link& link) { return link.planes.red ? 0 : 1; }
 
+// Whether the two can have a control connection. If not, their messages go by the plant's links.
+bool has_direct_way(const Plant& plant, ProcessId a, ProcessId b);
+
+// Which end makes it. Everyone dials the replicas, and of two replicas the later dials the earlier.
+bool connects_to(const Plant& plant, ProcessId from, ProcessId to);
+
 // A link in one plane uses that plane's. One in both uses the process's `address`.
 Interface interface_on(const Process& process, const Link& link);
 

@@ -19,7 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::vector<std::uint8_t> batch(data + 1, data + size);
   assert(hub.on_handshake(now, batch).empty());
   assert(hub.open(now, data[0] % 3, batch, data[0]).bytes.empty());
-  Handshake(false, "secret").step({data, size});
+  DtlsHandshake(false, "secret").step({data, size});
 
   std::string back;
   caller.close(0, {{data, size}, data[0]}, true, [&](Datagrams closed) {

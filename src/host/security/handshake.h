@@ -1,36 +1,31 @@
-// One DTLS 1.2 handshake (ECDHE with a shared secret), for the keys that it exports, as in DTLS-SRTP. It has
-// no socket and no timer. Each of its four flights fits one datagram, which the caller repeats as need be.
+// One end of a TLS handshake whose bytes the caller carries.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
-#include "host/security/cipher.h"
-
-struct ssl_st;
+#include "host/security/tls.h"
 
 namespace fabric::security {
 
 class Handshake {
  public:
-  struct Keys {
-    CipherKey out, in;
-  };
+  enum class State : std::uint8_t { under_way, done, failed };
 
-  Handshake(bool calls, std::string secret);
-  Handshake(const Handshake&) = delete;  // OpenSSL knows its address
-  Handshake& operator=(const Handshake&) = delete;
+  // The end that is given the other's address is the client.
+  Handshake(const Tls& tls, const std::optional<std::string>& server_address);
 
-  // Takes the other end's flight, or nothing to begin a call. Returns its own next flight, if it has one.
-  std::string step(Bytes flight);
+  // Takes what the other end has sent, if anything yet, and returns what to send it.
+  std::string step(std::string_view received);
 
-  std::optional<Keys> keys() const;  // once it is complete
+  State state() const { return state_; }
+  ssl_st* session() const { return session_.get(); }
 
  private:
-  bool calls_;
-  std::string secret_;
-  std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;
+  State state_ = State::under_way;
 };
 
 }  // namespace fabric::security

@@ -100,7 +100,7 @@ std::string Tunnel::on_handshake(TrueTime now, Bytes datagram) {
   if (!calls_ && flight + 1 == known->flight) return known->datagram;  // its answer may have been lost
   if (flight != known->flight + 1 || flight > kLastFlight) return {};
   std::string next = advance(now, *known, flight + 1, records);
-  if (const std::optional<Handshake::Keys> keys = known->handshake.keys()) {
+  if (const std::optional<DtlsHandshake::Keys> keys = known->handshake.keys()) {
     adopt(now, id % CipherWord::kKeys, *keys);
     if (calls_) attempts_.clear();
   }
@@ -122,7 +122,7 @@ std::string Tunnel::advance(TrueTime now, Attempt& attempt, std::uint8_t flight,
   return attempt.datagram += tag_of(as_bytes(attempt.datagram));
 }
 
-void Tunnel::adopt(TrueTime now, std::uint32_t id, const Handshake::Keys& keys) {
+void Tunnel::adopt(TrueTime now, std::uint32_t id, const DtlsHandshake::Keys& keys) {
   if (sending_ && sending_->id == id) sending_.reset();  // a caller that has restarted cannot know
   std::erase(sessions_, find(id));
   if (sessions_.size() == kMostSessions)

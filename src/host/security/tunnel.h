@@ -15,7 +15,7 @@
 
 #include "base/io/io.h"
 #include "base/io/lending_mutex.h"
-#include "host/security/handshake.h"
+#include "host/security/dtls_handshake.h"
 
 namespace fabric::security {
 
@@ -69,7 +69,7 @@ class Tunnel {
  private:
   struct Session {
     std::uint32_t id = 0;
-    Handshake::Keys keys;
+    DtlsHandshake::Keys keys;
     std::uint32_t life = 0;
     std::uint32_t lives_given = 0;
     std::unordered_map<std::uint32_t, std::uint64_t> counters;  // by word
@@ -82,7 +82,7 @@ class Tunnel {
         : id(number), handshake(calls, secret) {}
 
     std::uint64_t id;
-    Handshake handshake;
+    DtlsHandshake handshake;
     std::uint8_t flight = 0;  // the last that this end made
     std::string datagram;     // which holds that
     TrueTime moved_at;
@@ -90,7 +90,7 @@ class Tunnel {
 
   std::string advance(TrueTime now, Attempt& attempt, std::uint8_t flight, Bytes records);
   std::string tag_of(Bytes covered) const;
-  void adopt(TrueTime now, std::uint32_t id, const Handshake::Keys& keys);
+  void adopt(TrueTime now, std::uint32_t id, const DtlsHandshake::Keys& keys);
   SessionPtr find(std::uint32_t id) const;
   Opened open_some(TrueTime now, std::size_t channel, MutableBytes batch, std::size_t segment,
                    std::uint8_t* out);
