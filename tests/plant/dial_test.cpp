@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "plant/load.h"
 
 namespace fabric {
@@ -20,7 +22,7 @@ TEST(DialledLinks, OnlyLinksBetweenHostsAreEncryptedUnlessTheyAreCalledPrivate) 
   const Plant plant = plant_with_links(
       "{ a = 'hub1', b = 'far' }, { a = 'hub2', b = 'far', encrypt = false }, "
       "{ a = 'truck', b = 'hub1', dial = 'hub.example.net:7800' }");
-  std::vector<bool> encrypted(plant.links.size());
+  std::deque<bool> encrypted(plant.links.size());
   std::ranges::transform(plant.links, encrypted.begin(), &Link::encrypted);
   EXPECT_THAT(encrypted, testing::ElementsAre(false, false, true, false, true));
   for (const Process& process : plant.processes) EXPECT_EQ(process.dials, process.name == "truck");

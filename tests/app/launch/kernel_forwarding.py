@@ -69,6 +69,16 @@ class KernelForwarding(unittest.TestCase):
         self.assertGreaterEqual(near["packets_received"], near["kernel_packets_forwarded"])
         self.assertLess(near["kernel_bytes_sent"], bytes_from(self.near))
 
+    def test_so_it_is_on_encrypted_links_which_the_kernel_leaves_alone(self) -> None:
+        text = cabled.two_routers(LINES, OFFSET_MS)
+        self.plant = self.enterContext(cables.playing([self.near, self.far], text, encrypt=True))
+        self.await_live()
+        self.assert_the_judge_finds_nothing_wrong()
+        for router in ("near", "far"):
+            counts = self.plant.counters(router)
+            self.assertGreater(min(counts["link_handshakes"], counts["turns_by_shards"]), 0)
+            self.assertEqual(counts["kernel_packets_forwarded"] + counts["datagrams_replayed_or_early"], 0)
+
     def test_so_it_is_past_a_router_without_the_privilege_and_with_no_offloads(self) -> None:
         for host in (self.near, self.far):
             host.segment_in_software()
