@@ -7,6 +7,7 @@ import { Boundary } from "./parts/Boundary";
 import { Dialog } from "./parts/Dialog";
 import { Banners, Counts, HouseClock, Registry, StandingNotice } from "./parts/Header";
 import { useKeys, useSession } from "./parts/hooks";
+import { Identity } from "./parts/Identity";
 import { Veil } from "./parts/Veil";
 import { AsRun } from "./views/AsRun";
 import { Clocks } from "./views/Clocks";
@@ -32,7 +33,7 @@ const NAMES = Object.keys(VIEWS) as (keyof typeof VIEWS)[];
 const KEYS = {
   "1 to 8": "Change the view",
   "D, S": "Search destinations, or sources",
-  Enter: "Pick the first match, and move on",
+  Enter: "Pick the one that is plainly meant, and move on",
   "Shift+Enter, Ctrl+A": "Select every destination found",
   "Arrows, Space": "Move in a list; add to the selection",
   "V, A, X": "Switch video, audio or data off and on, for a breakaway",
@@ -61,7 +62,7 @@ function Help({ close }: { close: () => void }): React.JSX.Element {
 }
 
 export function App(): React.JSX.Element {
-  const { plant, rows, thirdParties, network, notices, replicas, catalog } = useSession();
+  const { plant, rows, thirdParties, network, notices, catalog } = useSession();
   const [helping, setHelping] = useState(false);
   const shown = NAMES.find((name) => location.hash === `#${name}`) ?? "panel";
   const View = VIEWS[shown];
@@ -110,16 +111,7 @@ export function App(): React.JSX.Element {
         <p className="notice" role="status" title={notices.passing}>
           {notices.passing}
         </p>
-        <input
-          aria-label="Your name"
-          placeholder="Your name"
-          title={`On record as ${replicas.operator.name}`}
-          value={replicas.operator.typed}
-          onChange={(event) => {
-            replicas.operator.typed = event.target.value;
-            changed();
-          }}
-        />
+        <Identity />
         <button onClick={() => setHelping(true)}>
           Keys <kbd>?</kbd>
         </button>

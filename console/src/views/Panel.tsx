@@ -17,9 +17,9 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
   const session = useSession();
   const { plant, preset } = session;
   const anchor = useRef<Destination>();
-  const choose = (destinations: Destination[]) => {
+  const choose = (destinations: Destination[], movesOn = true) => {
     preset.select(destinations);
-    done();
+    if (movesOn) done();
   };
   const finder = useFinder("destinations", plant.destinations, (best) => choose([best]), choose);
   const watch = () =>
@@ -118,12 +118,14 @@ function Levels(): React.JSX.Element {
 }
 
 function SourceTile({ source, playing }: { source: Source; playing: boolean }): React.JSX.Element {
-  const presence = useSession().feed.snapshot?.presence(source.id) ?? "unknown";
+  const { feed, replicas } = useSession();
+  const barred = !replicas.operator.mayTake(source.name);
+  const presence = feed.snapshot?.presence(source.id) ?? "unknown";
   return (
     <div
-      className={classes("tile", playing && "playing")}
+      className={classes("tile", playing && "playing", barred && "forbidden")}
       data-name={source.name}
-      title={`${source.name}\n${source.label}`}
+      title={`${source.name}\n${source.label}${barred ? "\nYou may not take this." : ""}`}
     >
       <div>
         <Shape status={PRESENCE_SHAPES[presence]} />
