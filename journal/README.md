@@ -109,6 +109,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The web server under a crowd](web-server.md)
 - [Limits that locked others out](fair-shares.md)
 - [Changing credentials on air](credentials.md)
+- [Encrypted links, and venues that dial in](venues.md)
 - [People have names and limits](named-users.md)
 - [The console](console.md)
 - [The console airs only what was chosen](console-slips.md)

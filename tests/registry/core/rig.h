@@ -169,6 +169,11 @@ class Rig {
     void on_signal_fault(FlowId flow, bool present) override { role->on_signal_fault(flow, present); }
     LocalTime poll(LocalTime now) override { return role->poll(now); }
 
+    // Only a venue needs it. Other tests decide by `tap` which copies of a message there are.
+    Detour* detour() override {
+      return std::ranges::any_of(rig.plant.processes, &Process::dials) ? role->detour() : nullptr;
+    }
+
     Rig& rig;
     ProcessId self;
     std::unique_ptr<Machine> role;
