@@ -118,7 +118,7 @@ def main() -> int:
     parser.add_argument("measure", choices=["cost", "takes"])
     parser.add_argument("--unprivileged", action="store_true", help="so the routers forward in user space")
     parser.add_argument("--software", action="store_true", help="cut batches up at each end of each cable")
-    parser.add_argument("--encrypt", action="store_true", help="every cable, so the kernel can forward nothing")
+    parser.add_argument("--encrypt", action="store_true", help="each cable: the kernel then forwards nothing")
     parser.add_argument("--lines", type=int, default=1080, help="of each 10-bit picture at 50 Hz")
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--flows", type=int, default=32, help="cost: through the router")

@@ -105,7 +105,7 @@ def write_plant(folder: Path, hosts: Sequence[Host], text: str, encrypt: bool = 
     """The text has no routers. Returns the plant's file and credentials, as arguments."""
     plant, secrets = folder / "plant.toml", folder / "secrets"
     places = f'defaults.process = {{ host = "rest", address = "{REST}" }}\n'
-    places += f"defaults.link.encrypt = {json.dumps(encrypt)}\n"  # the kernel forwards only what is in the clear
+    places += f"defaults.link.encrypt = {json.dumps(encrypt)}\n"  # or the kernel cannot forward
     plant.write_text(f"{places}router = [{', '.join(host.entry for host in hosts)}]\n{text}")
     subprocess.run([BUILD / "fabric", "credentials", plant, secrets], check=True, capture_output=True)
     return [plant, "--credentials", secrets]
@@ -151,7 +151,8 @@ def playing(hosts: Sequence[Host], text: str, unprivileged: Sequence[Host] = (),
             encrypt: bool = False) -> Iterator[CabledPlant]:
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         folder = Path(name)
-        up = [BUILD / "fabric", "up", *write_plant(folder, hosts, text, encrypt), "--test-signal", "--seed", 1]
+        plant = write_plant(folder, hosts, text, encrypt)
+        up = [BUILD / "fabric", "up", *plant, "--test-signal", "--seed", 1]
         prefixes = {host.name: host.enter + as_service(host not in unprivileged) for host in hosts}
         prefixes["rest"] = []
         launchers = {}

@@ -20,7 +20,9 @@ export function hostAlarms(hosts: Host[] = []): Alarm[] {
     {
       severity: "warning",
       title: "Venue has not joined",
-      subjects: hosts.filter((host) => !joined.includes(host)).map(({ name, status }) => `${name} (${status})`),
+      subjects: hosts
+        .filter((host) => !joined.includes(host))
+        .map(({ name, status }) => `${name} (${status})`),
     },
   ];
   return alarms.filter(({ subjects }) => subjects.length > 0);

@@ -88,14 +88,16 @@ class Venue(unittest.TestCase):
     def hub_count(self, name: str) -> int:
         token = (self.secrets / "viewer.token").read_text().strip()
         request = Request("https://192.0.2.1:7006/metrics", headers={"Authorization": f"Bearer {token}"})
-        with urlopen(request, context=ssl.create_default_context(cafile=self.secrets / "authority.pem")) as answer:
+        context = ssl.create_default_context(cafile=self.secrets / "authority.pem")
+        with urlopen(request, context=context) as answer:
             return int(re.findall(rf"(?m)^fabric_{name}\b\S* (\d+)", str(answer.read(), "utf-8"))[0])
 
     def await_lines(self, *wanted: str) -> None:
         def lines() -> list[str]:
             hosts = self.ask("hosts")
             check_reply("GET", "/api/v1/hosts", 200, "application/json", hosts)
-            return [each["from"].split(":")[0] if each["status"] == "up" else each["status"] for each in hosts[0]["lines"]]
+            return [each["from"].split(":")[0] if each["status"] == "up" else each["status"]
+                    for each in hosts[0]["lines"]]
 
         wait_until(lambda: lines() == list(wanted), f"the lines are {wanted}")
 
@@ -145,7 +147,8 @@ class Venue(unittest.TestCase):
         return list(frames)
 
     def assert_a_recording_is_refused(self, frames: list[bytes]) -> None:
-        to_blue = [each[42:] for each in frames if each[36:38] == (7801).to_bytes(2, "big") and len(each) <= 1514]
+        port = (7801).to_bytes(2, "big")
+        to_blue = [each[42:] for each in frames if each[36:38] == port and len(each) <= 1514]
         names = ("datagrams_replayed_or_early", "datagrams_forged", "datagrams_from_strangers")
         before = {name: self.hub_count(name) for name in names}
 
