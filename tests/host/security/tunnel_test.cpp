@@ -52,8 +52,9 @@ class TwoEnds : public testing::Test {
   void arrive(int at, const std::string& datagram) {
     if (datagram[0] == kHandshakeKind)
       return put_on_line(at, ends[at]->on_handshake(now, as_bytes(datagram)));
-    if (const std::string text = opened(at, datagram); !text.empty())
+    if (const std::string text = opened(at, datagram); !text.empty()) {
       EXPECT_TRUE(heard[at].insert(text).second) << text << " came twice";
+    }
   }
 
   // Each end says something new at each step, unless it is to be quiet.
