@@ -46,6 +46,7 @@ TrueTime simulated_start(const Drill& drill) {
 JudgeOptions judge_options(const Plant& plant, const Drill& drill, bool real) {
   JudgeOptions options = drill.judge;
   options.strict &= !real;
+  options.may_be_strained = real;
   if (drill.traffic && drill.traffic->salvo_routes > 0) {
     options.big_salvo = std::min(options.big_salvo, big_salvo_routes(plant, *drill.traffic));
   }
@@ -239,7 +240,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   // Weather is no fault, so it excuses nothing. It only makes times figures, as they are on a real host.
   const bool weather = script.has_weather() || drill.cpus;
   options.strict &= !weather;
-  options.may_be_strained = weather || real;
+  options.may_be_strained |= weather;
   options.slow_nodes = script.slow_nodes();
   options.hitless =
       real && !weather && real->timing != Timing::ignore && drill.judge.strict && !drill.events.empty();

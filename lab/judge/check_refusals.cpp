@@ -158,13 +158,15 @@ class Grounds {
   bool is_overloaded() const { return crowd_.during(window_) >= kOverloadedAt; }
   bool names_no_destination() const { return !refused_.destination || plant_changes(); }
 
-  // A drill's clients count as one user. They must be a second's routes ahead of the rate that is allowed.
+  // A drill's clients count as one user. They must be a second's routes ahead of the rate that is allowed:
+  // 1,000 a second, or a quarter of the destinations if that is more.
   bool is_of_a_flood() const {
     if (!hearing_.options.may_be_strained) return false;
+    const Nanos per_route = Nanos{4s} / std::max<std::int64_t>(std::ssize(plant_.destinations), 4000);
     TrueTime earned = TrueTime::min();
     for (const Salvo& each : ledger_.salvos) {
       if (each.due > window_.until || &each == &salvo_) continue;
-      earned = std::max(earned, each.due) + 1ms * std::ssize(each.takes);
+      earned = std::max(earned, each.due) + per_route * std::ssize(each.takes);
       earned = std::min(earned, each.due + 2s);
     }
     return earned > window_.from + 1s;

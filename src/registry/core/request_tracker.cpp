@@ -152,16 +152,16 @@ bool RequestTracker::is_of_a_flood(const SalvoRequest& request) {
   if (saved == nullptr && verb_of(request.intent) != Verb::take) return false;
   if (request.frame && *request.frame > frame_at(context_.time() + kSoon, context_.plant.house_rate))
     return false;
-  const auto carries_media = [&](ProcessId id) {
-    return id < context_.plant.processes.size() && context_.plant.processes[id].role != Role::registry;
-  };
-  return floods_.refuses(
-      context_.steady(),
-      {.who = request.who,
-       .key = digest(request.id),
-       .routes = saved != nullptr ? saved->count() : std::ssize(request.routes),
-       .is_strained = std::ranges::any_of(context_.transit.paths().crowded(), carries_media),
-       .others_wait = forwarder_.size() > 0});
+  const Paths& paths = context_.transit.paths();
+  const std::int64_t routes = saved != nullptr ? saved->count() : std::ssize(request.routes);
+  return floods_.refuses(context_.steady(), {.who = request.who,
+                                             .key = digest(request.id),
+                                             .cost = time_to_earn(routes, context_.plant.destinations.size()),
+                                             .strained = paths.crowded(),
+                                             .others_wait = forwarder_.size() > 0,
+                                             .burdens_any = [&](const std::set<ProcessId>& spared) {
+                                               return burdens_any(context_.plant, paths, request, spared);
+                                             }});
 }
 
 void RequestTracker::on_stall(Nanos length) {
@@ -193,7 +193,8 @@ void RequestTracker::on_applied(const pb::Entry& entry) {
   if (const pb::Result& salvo = entry.salvo().result();
       entry.salvo().immediate() && abs(context_.time() - decode_time(salvo.asked())) < kSoon &&
       !forwarder_.holds(digest(salvo.id())))
-    floods_.count(context_.steady(), salvo.who(), salvo.destinations_size());
+    floods_.count(context_.steady(), salvo.who(),
+                  time_to_earn(salvo.destinations_size(), context_.plant.destinations.size()));
   if (forwarder_.size() == 0 || !context_.log->serving() || !(entry.has_salvo() || entry.has_cancel()))
     return;
   for (const OpenRequest& open : forwarder_.take_answered(entry)) answer(open, entry);
