@@ -12,6 +12,7 @@ void Raft::enter_term(Ballot ballot) {
   may_vote_ = true;
   vote_to_send_.reset();
   following_ = {};
+  term_began_ = now_;
   for (auto& [id, other] : peers_) {
     other.voted = other.will_vote = false;
     other.canvass.reset();
@@ -75,15 +76,18 @@ LocalTime Raft::poll_election() {
              (now_ >= deadline_ && awaits_slow_voter())) {
     // In the first case this process was stalled, so the leader's may have been too.
     deadline_ = now_ + timing_.retry;
-  } else if (now_ >= deadline_) {
+  } else if (now_ >= deadline_ || (awaited_ && now_ >= suspected_from())) {
+    hurried_ = now_ < deadline_;
     // Pre-votes for the rounds just before count too, or a round trip that has grown would outlast them all.
     const auto first_round = role_ == Role::pre_candidate ? canvassed_ : std::nullopt;
     start_round(Role::pre_candidate);
     canvass();
     if (first_round) canvassed_ = first_round;
   }
-  return is_loyal() && following_.heard ? std::min(deadline_, *following_.heard + timing_.election)
-                                        : deadline_;
+  if (!is_loyal() || !following_.heard) return deadline_;
+  const LocalTime suspected = suspected_from();
+  return std::min(
+      {deadline_, *following_.heard + timing_.election, suspected > now_ ? suspected : deadline_});
 }
 
 void Raft::start_round(Role role) {
@@ -110,6 +114,7 @@ void Raft::canvass() {
     if (!seats().has(id)) continue;
     pb::Message message = message_to(to);
     message.mutable_canvass()->set_trial(trial);
+    message.mutable_canvass()->set_hurried(trial && hurried_);
     message.mutable_canvass()->set_last_index(local_.last());
     message.mutable_canvass()->set_last_term(local_.last_term());
     send(to, message);
@@ -129,17 +134,32 @@ bool Raft::is_loyal() const {
          (leader_ && following_.heard && now_ - *following_.heard < timing_.election);
 }
 
+// From when a request need not wait for the leader any longer. Never while a large message of its is on the
+// way, or this replica is catching up after a stall. Nor soon after an election, since the leader then has
+// extra work, and one election must not bring on the next.
+LocalTime Raft::suspected_from() const {
+  if (role_ != Role::follower || !leader_ || following_.awaits_until || graced_ || unproven_ ||
+      now_ - term_began_ < kLeastReign)
+    return LocalTime::max();
+  const std::optional<LocalTime>& heard = peers_.at(*leader_).heard;
+  return heard ? *heard + timing_.hurried : LocalTime::max();
+}
+
+bool Raft::is_loyal_against(const pb::Canvass& canvass) const {
+  return is_loyal() && !(canvass.hurried() && now_ >= suspected_from());
+}
+
 // Followers notice a failure a moment apart, and the first should not have to ask again.
 void Raft::answer_waiting_canvasses() {
-  if (is_loyal()) return;
   for (auto& [id, other] : peers_) {
+    if (!other.canvass || is_loyal_against(other.canvass->first)) continue;
     const auto waiting = std::exchange(other.canvass, std::nullopt);
-    if (waiting && now_ - waiting->second < timing_.retry) on_canvass(other, waiting->first);
+    if (now_ - waiting->second < timing_.retry) on_canvass(other, waiting->first);
   }
 }
 
 void Raft::on_canvass(Peer& from, const pb::Canvass& canvass) {
-  const bool loyal = is_loyal();
+  const bool loyal = is_loyal_against(canvass);
   if (!loyal) forget_early();
   const std::pair theirs{canvass.last_term(), canvass.last_index()};
   const std::pair ours{local_.last_term(), local_.last()};

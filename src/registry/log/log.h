@@ -127,6 +127,12 @@ class Log {
   // Whether this replica serves, and a quorum has answered something that it sent `within` this long.
   virtual bool has_quorum(LocalTime now, Nanos within) const = 0;
 
+  // Whether it hears its quorum, and its disk answers, within the time that a leader is given.
+  virtual bool is_prompt(LocalTime now) const = 0;
+
+  // While a request waits for the leader, one that falls silent is replaced sooner.
+  virtual void set_awaited(bool awaited) = 0;
+
   // Hands leadership over, to the most advanced follower by default. False if this replica does not lead.
   virtual bool transfer(LocalTime now, std::optional<Replica> to = {}) = 0;
 

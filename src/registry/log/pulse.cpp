@@ -16,12 +16,13 @@ constexpr std::size_t kLargestMessage = 16U << 20U;
 
 Timing Pulse::timing(LocalTime now) {
   age_silences(now);
-  return {declared_, trip_, 2 * std::ranges::max(silences_)};
+  return {declared_, trip_, 2 * std::ranges::max(silences_), 2 * std::ranges::max(own_stalls_)};
 }
 
 void Pulse::age_silences(LocalTime now) {
   if (now < period_ends_) return;
   silences_ = {0ns, silences_[0]};
+  own_stalls_ = {0ns, own_stalls_[0]};
   period_ends_ = now + kSilencePeriod;
 }
 
@@ -52,9 +53,13 @@ void Pulse::note_delay(LocalTime now, Nanos delay) {
   dragged_ = now;
 }
 
-// A stall begins unseen, while the replica sleeps: on average half a heartbeat before it was to wake.
+// A stall begins unseen, while the replica sleeps: on average half a heartbeat before it was to wake. The
+// leader's host is likely to have the same weather, and may be this one.
 void Pulse::note_late_wake(LocalTime now, Nanos lateness) {
-  note_delay(now, lateness + std::min(lateness, heartbeat() / 2));
+  const Nanos stall = lateness + std::min(lateness, heartbeat() / 2);
+  note_delay(now, stall);
+  age_silences(now);
+  if (stall <= Timing::kMostStall) own_stalls_[0] = std::max(own_stalls_[0], stall);
 }
 
 Nanos Pulse::recent_drag(LocalTime now) const {

@@ -41,7 +41,8 @@ class Pulse {
 
   Nanos declared_{};
   Nanos trip_{};
-  std::array<Nanos, 2> silences_{};  // the longest of this period, and of the one before
+  std::array<Nanos, 2> silences_{};    // the longest of this period, and of the one before
+  std::array<Nanos, 2> own_stalls_{};  // likewise
   LocalTime period_ends_;
   Nanos per_byte_{};
   Nanos drag_{};

@@ -220,6 +220,10 @@ bool Raft::has_quorum(LocalTime now, Nanos within) const {
   return serving() && (alone_ || (quorum_stamp_ != 0 && std::max(now_, now + steps_) - asked <= within));
 }
 
+bool Raft::is_prompt(LocalTime now) const {
+  return has_quorum(now, timing_.election) && local_.writing_for(now_) < timing_.election;
+}
+
 std::optional<Index> Raft::propose(LocalTime now, std::string data, OnFate on_fate) {
   tick(now);
   if (!leading() || is_held() || is_own(data) || local_.last() - commit_ >= kMaxWaitingEntries ||

@@ -27,6 +27,8 @@ class Raft final : public Log {
   bool keeps_up() const override;
   bool is_up_to_date() const override { return applied_ >= std::max(commit_, following_.committed); }
   bool has_quorum(LocalTime now, Nanos within) const override;
+  bool is_prompt(LocalTime now) const override;
+  void set_awaited(bool awaited) override { awaited_ = awaited; }
   bool transfer(LocalTime now, std::optional<Replica> to) override;
   bool hears(Replica id) const override;
   std::optional<Replica> swifter() const override;
@@ -169,6 +171,8 @@ class Raft final : public Log {
   void step_down();
   void await_leader(Replica last_leader, Nanos patience);
   bool is_loyal() const;
+  LocalTime suspected_from() const;
+  bool is_loyal_against(const pb::Canvass& canvass) const;
   void answer_waiting_canvasses();
   LocalTime poll_election();
   void start_round(Role role);
@@ -259,6 +263,9 @@ class Raft final : public Log {
   std::optional<Replica> leader_;
   LocalTime deadline_;  // for the leader to resign, and for any other to stand
   bool graced_ = false;
+  bool awaited_ = false;
+  bool hurried_ = false;  // this round of pre-votes
+  LocalTime term_began_;
   bool may_vote_ = false;
   std::optional<Replica> vote_to_send_;  // once the term is synced
   std::optional<Stamp> canvassed_;

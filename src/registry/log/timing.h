@@ -14,9 +14,10 @@ struct Timing {
   static constexpr Nanos kMostStall = 200ms;
 
   // The heartbeat follows the declared round trip alone, so that every replica expects the same.
-  constexpr Timing(Nanos declared_trip, Nanos trip, Nanos stall)
+  constexpr Timing(Nanos declared_trip, Nanos trip, Nanos stall, Nanos own_stall = 0ns)
       : heartbeat(std::max<Nanos>(10ms, declared_trip / 4)),
         election(std::clamp(stall, kLeastStall, kMostStall) + heartbeat + trip),
+        hurried(std::min(election, heartbeat + std::max({2 * trip, stall, own_stall}))),
         retry(heartbeat + 2 * trip),
         resign(2 * election + retry + heartbeat),
         read(400ms + 10 * trip),
@@ -24,10 +25,13 @@ struct Timing {
 
   Nanos heartbeat;
   Nanos election;  // a follower refuses pre-votes for this long after hearing its leader, and then stands
-  Nanos retry;     // between rounds of pre-votes, and between one in line and the next
-  Nanos resign;    // a leader that no majority answers steps down
-  Nanos read;      // a read fails
-  Nanos absent;    // a silent replica is called awaited
+  // The same while a request waits. An election takes three round trips, so it is worth holding once the
+  // leader has been away for about as long, unless stalls that end by themselves have lately been as long.
+  Nanos hurried;
+  Nanos retry;             // between rounds of pre-votes, and between one in line and the next
+  Nanos resign;            // a leader that no majority answers steps down
+  Nanos read;              // a read fails
+  Nanos absent;            // a silent replica is called awaited
   Nanos greeting = 500ms;  // followers keep each other's nonces fresh, which saves an election a round
   Nanos stuck_disk = 1s;
   Nanos longest_election = 4s;

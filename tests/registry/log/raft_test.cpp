@@ -2,6 +2,7 @@
 
 #include "registry/log/parts.h"
 #include "registry/log/peer.pb.h"
+#include "registry/log/timing.h"
 #include "tests/registry/log/cluster.h"
 
 namespace fabric::log {
@@ -163,6 +164,60 @@ TEST(Raft, PatienceFollowsTheStallsThatItHasSeen) {
   cluster.run(31s);
   cluster.stop(leader);
   EXPECT_TRUE(cluster.run_until([&] { return cluster.leader().has_value(); }, 100ms));
+}
+
+void await_leader_at_all(Cluster& cluster) {
+  for (Replica id = 0; id < 3; ++id) cluster.log(id).set_awaited(true);
+}
+
+TEST(Raft, AFrozenLeaderIsReplacedWithinAFewRoundTripsIfARequestWaits) {
+  Nanos worst{0};
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    Cluster cluster(seed);
+    const Replica leader = cluster.await_leader();
+    cluster.run(kLeastReign);
+    load(cluster, 50ms + cluster.up_to(20ms));
+    cluster.stop(leader);
+    cluster.log(seed % 2 == 0 ? next(leader) : next(next(leader))).set_awaited(true);
+    const LocalTime died = cluster.now();
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.leader().has_value(); }));
+    worst = std::max(worst, cluster.now() - died);
+  }
+  std::printf("worst %ld ms\n", worst / 1ms);
+  EXPECT_LE(worst, 60ms);
+}
+
+// Every host pauses for 5 to 30 ms about every 10 s, for ten minutes. The first pauses come without warning.
+TEST(Raft, WeatherSeldomCausesAnElectionThoughRequestsAlwaysWait) {
+  Cluster cluster(1);
+  cluster.await_leader();
+  await_leader_at_all(cluster);
+  int pauses = 0;
+  for (int round = 0; round < 1800; ++round) {
+    for (Replica id = 0; id < 3; ++id) {
+      if (cluster.below(30) != 0) continue;
+      pauses += cluster.leader() == id ? 1 : 0;
+      cluster.pause(id, 5ms + cluster.up_to(25ms));
+    }
+    cluster.run(333ms);
+  }
+  std::printf("%zu elections in %d pauses of the leader\n", cluster.leaderships - 1, pauses);
+  EXPECT_LE(cluster.leaderships - 1, pauses / 10);
+}
+
+TEST(Raft, AWaitingRequestDeposesNoLeaderThatOthersHearOrThatStalledWithThem) {
+  Cluster cluster(1);
+  const Replica leader = cluster.await_leader();
+  await_leader_at_all(cluster);
+  for (const Nanos stall : {15ms, 25ms, 40ms, 120ms}) {
+    cluster.run(2 * kSilencePeriod + 1s);
+    for (Replica id = 0; id < 3; ++id) cluster.pause(id, stall);
+    load(cluster, 600ms);
+    EXPECT_EQ(cluster.leaderships, 1) << stall / 1ms;
+  }
+  cluster.cut(leader, next(leader));
+  load(cluster, 1s);
+  EXPECT_EQ(cluster.leaderships, 1);
 }
 
 TEST(Raft, ASlowLeaderKnowsOfASwifterOneUnlessAllAreSlow) {
