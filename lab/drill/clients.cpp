@@ -7,6 +7,7 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 
+#include "control/hedging.h"
 #include "host/faults/json_fields.h"
 #include "lab/judge/grid.h"
 
@@ -70,7 +71,12 @@ struct Clients::ForwardedRequest {
   OnResponse done;
   std::size_t attempts = 0;
   std::size_t open = 0;
+  TrueTime next_ask;  // unless there is word of the last sending before then
   bool ended = false;
+
+  bool may_go_on_from(std::size_t attempt) const {
+    return !ended && attempts == attempt && attempt < kMostAttempts;
+  }
 };
 
 Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, AnswerCheck* history,
@@ -163,13 +169,20 @@ void Clients::carry(const ForwardedRequest& forwarded, ProcessId from, ProcessId
               [then = std::move(then), passage] { then(passage.has_value()); });
 }
 
+// As the commands do: see hedging.h.
 void Clients::attempt(const std::shared_ptr<ForwardedRequest>& forwarded) {
   const std::size_t number = ++forwarded->attempts;
   const std::size_t first = std::ranges::find(plant_.replicas, forwarded->home) - plant_.replicas.begin();
   const ProcessId via = plant_.replicas[(first + number - 1) % plant_.replicas.size()];
   const ProcessId desk = forwarded->desk;
+  const TrueTime sent = harness_.now();
   const auto go_on = [this, forwarded, number] {
-    if (!forwarded->ended && forwarded->attempts == number && number < kMostAttempts) attempt(forwarded);
+    if (forwarded->may_go_on_from(number)) attempt(forwarded);
+  };
+  const auto go_on_at = [=, this](TrueTime time) {
+    if (!forwarded->may_go_on_from(number) || time <= forwarded->next_ask) return;
+    forwarded->next_ask = time;
+    harness_.at(time, [forwarded, time, go_on] { forwarded->next_ask == time ? go_on() : void(); });
   };
   const auto answered = [=, this](std::optional<web::Response> response) {
     --waiting_;
@@ -185,10 +198,19 @@ void Clients::attempt(const std::shared_ptr<ForwardedRequest>& forwarded) {
 
   ++waiting_;
   ++forwarded->open;
-  harness_.at(harness_.now() + patience_, go_on);
+  forwarded->next_ask = sent;
+  if (number > 1) go_on_at(sent + patience_ * static_cast<int>(number - 1));
   carry(*forwarded, desk, via, [=, this](bool arrived) {
     if (!arrived) return answered({});
-    harness_.request(via, as_sent(forwarded->request), [=, this](std::optional<web::Response> response) {
+    web::Request request = as_sent(forwarded->request);
+    // An operator knows the round trip to a replica from connecting to it.
+    go_on_at(sent + (request.method == "POST" ? hedging::next_ask(harness_.now() - sent) : patience_));
+    request.on_queued = [=, this] {
+      carry(*forwarded, via, desk, [=, this](bool back) {
+        if (back) go_on_at(sent + hedging::next_ask(harness_.now() - sent));
+      });
+    };
+    harness_.request(via, std::move(request), [=, this](std::optional<web::Response> response) {
       carry(*forwarded, via, desk, [answered, response = std::move(response)](bool back) {
         answered(back ? response : std::nullopt);
       });

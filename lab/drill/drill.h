@@ -31,7 +31,7 @@ struct Drill {
   std::optional<Nanos> length;      // measured; by default, until a little after the last event
   Nanos warm_up = 1s;               // from all live to the measured time
   Nanos settle = 4s;                // quiet, after it
-  Nanos patience = 200ms;           // of an operator with no answer, before the next replica is asked as well
+  Nanos patience = 200ms;           // of an operator whom two replicas leave in silence; it grows with each
   std::size_t asks_at_once = 1;     // replicas, to which an operator sends each request without waiting
   Nanos poll = 1s;                  // between lists of destinations
   std::optional<Nanos> wrap_after;  // simulated: from the launch until both RTP timestamps wrap

@@ -57,6 +57,8 @@ struct Patience {
   // When it was sent, by its sender's own clock, and its age on top. The first replica checks this.
   std::function<PlantTime()> senders_time;
 
+  std::function<void()> on_queued;  // as in web::Request; may be unset
+
   Nanos left() const { return timing::kRequestLife - (age ? age() : 0ns); }
   bool is_past(PlantTime now) const { return now > until.value_or(PlantTime::max()); }
   bool is_untimely(PlantTime now) const {

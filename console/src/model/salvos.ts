@@ -95,7 +95,9 @@ export interface Change {
 const RESEND_FOR_MS = 5000; // a take that comes much later than its button would surprise the operator
 const LOOK_UP_MS = 4000; // a replica takes up to 2.5 s to be sure that a change is nowhere
 const TIME_ERROR_MS = 1200; // the page reckons plant time from an answer, which may have taken this long
-const SLOW_MS = 60; // by then the other replicas are replacing a leader that has frozen
+const SLOW_MS = 60; // a page cannot hear that a change is queued, so it waits longer than the commands do
+const LEAST_REST_MS = 100; // between sendings; it doubles with each round of the replicas
+const MOST_REST_MS = 400;
 
 export const apiPath = (...segments: string[]): string =>
   `/api/v1/${segments.map(encodeURIComponent).join("/")}`;
@@ -135,7 +137,7 @@ export async function deliver(
   // Or a sending that the network or a frozen replica holds up could act after this has given up.
   const now = replicas.plantTime();
   const deadline = now && now + until - steady();
-  while (steady() < until) {
+  for (let tries = 0; steady() < until; tries += 1) {
     const url = replicas.current;
     sent.sendings += 1;
     const [answer, ...others] = await askOneOrTwo(replicas.all, (url) =>
@@ -152,7 +154,7 @@ export async function deliver(
     // A refusal speaks only of its own sending, and an earlier one may yet commit.
     mayAct ||= !isTurnedAway(answer);
     replicas.moveOnFrom(url);
-    await sleep(100);
+    await sleep(Math.min(LEAST_REST_MS * 2 ** Math.floor(tries / replicas.all.length), MOST_REST_MS));
   }
   return { id, outcome: mayAct ? "unknown" : "rejected", routes: [], reason };
 }

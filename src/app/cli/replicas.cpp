@@ -10,6 +10,7 @@
 #include "app/cli/exit.h"
 #include "app/cli/files.h"
 #include "app/cli/print.h"
+#include "control/hedging.h"
 #include "control/salvo.h"
 #include "host/runtime/true_clock.h"
 #include "host/security/credentials.h"
@@ -28,8 +29,8 @@ constexpr milliseconds kFirstPatience{1'000};
 constexpr milliseconds kLastPatience{4'000};
 constexpr milliseconds kPause{50};
 
-// By then the other replicas are replacing a leader that has frozen. Asking too soon costs only a request.
-constexpr milliseconds kHurriedPatience{60};
+// For a look-up or cancel, of which a replica says nothing meanwhile. Asking too soon costs only a request.
+constexpr milliseconds kSeekingPatience{60};
 
 // A read is cheap to repeat, but the list of a big plant takes a working replica this long.
 constexpr milliseconds kReadPatience{300};
@@ -209,12 +210,16 @@ http::Result Replicas::attempt(web::Request request, milliseconds timeout) {
 
 // An id acts once, so an acceptance from either replica is the whole truth. Any other answer needs both.
 http::Result Replicas::attempt_two(const web::Request& request, milliseconds timeout, bool& in_doubt) {
-  const Awaited first = begin(current_, request, timeout);
-  const auto slow_at = Steady::now() + kHurriedPatience;
-  while (!*first && Steady::now() < slow_at) context_.run_one_until(slow_at);
-  if (*first || timeout <= kHurriedPatience) return finish(first);
+  const auto sent = Steady::now();
+  const auto slow_at = std::make_shared<Steady::time_point>(sent + hedging::kSilence);
+  web::Request followed = request;
+  followed.on_queued = [sent, slow_at] { *slow_at = sent + hedging::next_ask(Steady::now() - sent); };
+  const Awaited first = begin(current_, std::move(followed), timeout);
+  while (!*first && Steady::now() < *slow_at) context_.run_one_until(Steady::time_point(*slow_at));
+  const auto left = std::chrono::floor<milliseconds>(sent + timeout - Steady::now());
+  if (*first || left <= 0ms) return finish(first);
 
-  const Awaited second = begin((current_ + 1) % replicas_.size(), request, timeout - kHurriedPatience);
+  const Awaited second = begin((current_ + 1) % replicas_.size(), request, left);
   while (!is_acceptance(*first) && !is_acceptance(*second) && !(*first && *second)) context_.run_one();
   if (is_acceptance(*first)) return finish(first);
   if (is_acceptance(*second)) {
@@ -278,13 +283,13 @@ std::optional<web::Response> Replicas::ask_all(const web::Request& request, Stea
     if (asked.size() < replicas_.size() && now < deadline && (!waiting || now >= next_at)) {
       const milliseconds patience = std::min(std::chrono::ceil<milliseconds>(deadline - now), kLastPatience);
       asked.push_back(begin((current_ + asked.size()) % replicas_.size(), request, patience));
-      next_at = now + (asked.size() == 1 ? kHurriedPatience : kReadPatience);
+      next_at = now + (asked.size() == 1 ? kSeekingPatience : kReadPatience);
     } else if (!waiting) {
       in_doubt = request.method != "GET" &&
                  std::ranges::any_of(asked, [](const Awaited& each) { return may_act(**each); });
       return std::nullopt;
     }
-    context_.run_one_for(kHurriedPatience / 4);
+    context_.run_one_for(kSeekingPatience / 4);
   }
 }
 
@@ -315,7 +320,7 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
       if (boost::json::value answer = json_in(*result.response); has_outcome(answer))
         last = Answer{result.response->status, std::move(answer)};
     }
-    if (reached) std::this_thread::sleep_for(kPause);
+    if (reached) std::this_thread::sleep_for(std::min<Nanos>(hedging::rest_after(round), left()));
   }
   if (!last) throw Failure(in_doubt ? Exit::unknown : Exit::unreachable, problems());
   last->in_doubt = in_doubt;

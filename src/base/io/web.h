@@ -20,6 +20,10 @@ struct Request {
   std::string rank;    // of its token, in a plant with credentials
   std::string device;  // if it came without one: the first address on its line of devices.txt
   std::function<std::chrono::nanoseconds()> age;  // of a change, since this host received it; may be unset
+
+  // Tells the client that its change is waiting its turn, so that it asks no other replica. A client sets
+  // this to hear of it, and a handler finds it set if its client has. Any thread may call it.
+  std::function<void()> on_queued;
 };
 
 // The sending side of a long-lived reply. Any thread may use it, and no call blocks.

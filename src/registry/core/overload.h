@@ -27,7 +27,7 @@ class Overload {
  private:
   static constexpr std::size_t kFew = 64;
   // A take that is served late is better than one that is refused and sent again. But after 200 ms a client
-  // asks a second replica as well, and the queue then feeds itself.
+  // that hears nothing of its request asks a second replica as well, and the queue then feeds itself.
   static constexpr Nanos kLate = 150ms;
   static constexpr Nanos kLasting = 100ms;
   static constexpr Nanos kWary = 1s;

@@ -193,6 +193,7 @@ LocalTime Replica::poll_log() {
   const bool gathers = context.log->leading() && rush_.is_flood(context.steady());
   if (gathers && context.steady() < next_log_poll_) return context.evidence.clock().local(next_log_poll_);
   next_log_poll_ = context.steady() + timing::kEntryGather;
+  context.log->set_awaited(tracker.awaits_leader());
   return context.log->poll(context.now);
 }
 

@@ -45,6 +45,7 @@ class RequestForwarder {
   void stop_expecting(SalvoKey key);
 
   std::size_t size() const { return waiting_.size(); }
+  bool awaits_leader() const { return !calls_.empty(); }
   bool holds(SalvoKey key) const { return waiting_.contains(key); }
   bool expects(SalvoKey key) const { return expected_.contains(key); }
   bool is_expecting() const { return !expected_.empty(); }
@@ -56,10 +57,12 @@ class RequestForwarder {
   struct Waiting : OpenRequest {
     std::uint64_t turn = 0;  // none while it is held
     SteadyTime next_try;
+    Nanos told_at{0};  // its age when its client was last told that it is queued
   };
   using ByKey = std::multimap<SalvoKey, Waiting>;
 
   bool is_cue_behind_held(const SalvoRequest& request) const;
+  void tell_client(Waiting& waiting);
   void give_turn(Waiting& waiting);
   void release(SteadyTime until);
   void forward(Waiting& waiting, log::Replica leader);

@@ -40,6 +40,7 @@ class RequestTracker {
   bool is_switching(std::span<const DestinationId> destinations) const {
     return forwarder_.is_switching(destinations);
   }
+  bool awaits_leader() const { return forwarder_.awaits_leader(); }
   bool is_expecting() const { return forwarder_.is_expecting(); }
   void expect(SalvoKey key) { forwarder_.expect(key); }
   void stop_expecting(SalvoKey key) { forwarder_.stop_expecting(key); }

@@ -330,6 +330,7 @@ std::string who_asks(const web::Request& request) {
 void read_sender(const web::Request& from, SalvoRequest& request) {
   request.who = who_asks(from);
   request.patience.age = from.age;
+  request.patience.on_queued = from.on_queued;
   request.patience.until = time_in_header(from, "Fabric-Deadline");
   if (const auto sent = time_in_header(from, "Fabric-Sent"))
     request.patience.senders_time = [sent, age = from.age] { return *sent + (age ? age() : 0ns); };

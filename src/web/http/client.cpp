@@ -107,7 +107,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
         socket_(origin_->take()),
         timer_(socket_.get_executor()),
         resolver_(socket_.get_executor()),
-        done_(std::move(done)) {
+        done_(std::move(done)),
+        on_queued_(std::move(request.on_queued)) {
     request_.method_string(request.method);
     request_.target(request.target);
     request_.set(beast::http::field::host, origin_->authority);
@@ -115,6 +116,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     if (const std::string token = origin_->tls ? origin_->token() : ""; !token.empty())
       request.headers.emplace("authorization", "Bearer " + token);
     set_headers(request_, request.headers);
+    if (on_queued_) request_.set(beast::http::field::connection, kProgress);
     request_.body() = std::move(request.body);
     request_.prepare_payload();
     buffer_.reserve(kReplyBufferBytes);
@@ -183,6 +185,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     parser_->body_limit(on_body_ ? std::numeric_limits<std::uint64_t>::max() : origin_->reply_bytes);
     parser_->skip(request_.method() == beast::http::verb::head);
     beast::http::async_read_header(socket_, buffer_, *parser_, then([this](std::size_t) {
+                                     if (parser_->get().result_int() == 102 && on_queued_) on_queued_();
                                      parser_->get().result_int() / 100 == 1 ? read_header() : read();
                                    }));
   }
@@ -233,6 +236,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   asio::steady_timer timer_;
   tcp::resolver resolver_;
   std::function<void(Result)> done_;
+  std::function<void()> on_queued_;
   BeastRequest request_;
   beast::flat_buffer buffer_{kMaxHeaderBytes + kReplyBufferBytes};
   std::optional<beast::http::response_parser<beast::http::string_body>> parser_;

@@ -16,6 +16,10 @@ namespace beast = boost::beast;
 using BeastRequest = beast::http::request<beast::http::string_body>;
 using BeastResponse = beast::http::response<beast::http::string_body>;
 
+// A client that lists this in its Connection header is sent "102 Processing" while its change is queued. Many
+// clients and proxies take that for the answer, and no proxy passes that header on.
+inline constexpr const char* kProgress = "fabric-progress";
+
 // A repeated field becomes one list (RFC 9110, section 5.3).
 inline web::Headers headers_of(const beast::http::fields& fields) {
   web::Headers headers;

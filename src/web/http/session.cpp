@@ -10,6 +10,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
+#include <boost/beast/http/rfc7230.hpp>
 #include <boost/beast/http/write.hpp>
 
 #include "control/timing.h"
@@ -31,6 +32,7 @@ constexpr std::size_t kSlowLinkBytesPerSecond = 32 << 10;
 constexpr std::chrono::seconds kLinger{1};
 constexpr std::chrono::seconds kToCatchUp{1};  // for a server that wakes to reach each of its sockets
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+constexpr std::string_view kProcessing = "HTTP/1.1 102 Processing\r\n\r\n";
 
 web::Response too_many_requests(const Limits& limits) {
   web::Response response = error_response(
@@ -74,6 +76,11 @@ bool changes_plant(const web::Request& request) {
   return request.method != "GET" && request.method != "OPTIONS" &&
          (request.target.starts_with("/api/") || request.target.starts_with("/x-nmos/connection/") ||
           request.target.starts_with("/x-nmos/channelmapping/"));
+}
+
+bool wants_progress(const BeastRequest& request) {
+  return request.version() >= 11 &&
+         beast::http::token_list(request[beast::http::field::connection]).exists(kProgress);
 }
 
 class Session : public Connection {
@@ -318,6 +325,7 @@ class Session : public Connection {
     if (changes_plant(request)) {
       const auto came = arrival(request.body.size());
       request.age = [came] { return std::chrono::steady_clock::now() - came; };
+      if (wants_progress(request_)) request.on_queued = make_on_queued();
       if (request.age() >= timing::kRequestLife)
         return refuse(
             503,
@@ -345,6 +353,23 @@ class Session : public Connection {
   }
 
   void give_up_on_handler() { refuse(504, "no answer in time; a change may still have been made"); }
+
+  std::function<void()> make_on_queued() {
+    return [service = service_, weak = std::weak_ptr(shared_as<Session>()), turn = turn_] {
+      service->post(weak, [turn](Session& session) { session.say_queued(turn); });
+    };
+  }
+
+  void say_queued(std::uint64_t turn) {
+    if (turn != turn_ || std::exchange(saying_queued_, true)) return;
+    asio::async_write(socket_, asio::buffer(kProcessing), then(&Session::on_said_queued));
+  }
+
+  void on_said_queued(error_code error, std::size_t) {
+    saying_queued_ = false;
+    if (error) return disconnect();
+    if (std::exchange(response_waits_, false)) write_response();
+  }
 
   web::Reply make_reply(bool query) {
     return [service = service_, weak = std::weak_ptr(shared_as<Session>()), turn = turn_,
@@ -395,8 +420,11 @@ class Session : public Connection {
       set_body(std::move(response));
     }
     set_deadline(time_to_move(request_, response_.body().size() + unsent_.size()), &Session::disconnect);
-    beast::http::async_write(socket_, response_, then(&Session::send_rest));
+    response_waits_ = saying_queued_;  // a socket takes one write at a time
+    if (!response_waits_) write_response();
   }
+
+  void write_response() { beast::http::async_write(socket_, response_, then(&Session::send_rest)); }
 
   void set_body(web::Response response) {
     const std::string& body = response.shared_body ? *response.shared_body : response.body;
@@ -471,8 +499,10 @@ class Session : public Connection {
   bool head_ = false;
   bool keep_alive_ = false;
   bool too_slow_ = false;
-  bool pipelined_ = false;  // the next request began to come before the last was answered
-  bool paused_ = false;     // as in Pipelines
+  bool saying_queued_ = false;
+  bool response_waits_ = false;  // for that write to end
+  bool pipelined_ = false;       // the next request began to come before the last was answered
+  bool paused_ = false;          // as in Pipelines
 };
 
 }  // namespace

@@ -1,0 +1,61 @@
+# A frozen leader, and clients that ask twice
+
+## The problem
+
+With the leader frozen, the slowest take needed 240 to 316 ms. Operators waited 200 ms before they asked a second replica, and the followers waited 66 ms before an election.
+Shortening either has a price. A client cannot tell a frozen replica from a busy one, so its resends prolonged surges. And a follower cannot tell a freeze from a pause that is about to end.
+
+## Telling busy from frozen
+
+| Option | Against |
+|---|---|
+| Ask two replicas at once | It doubles every request, and the hints of every big salvo. |
+| Acknowledge once, on arrival | The replica may freeze just after, and its client would then wait long. |
+| Repeat that every 10 ms | 4,096 waiting requests would cost 400,000 writes a second. |
+| Acknowledge from the HTTP thread | It would go on while the replica was cut off or hung. |
+| **Say so at growing ages, from the machine's thread** | A browser cannot hear it. |
+
+A replica says `102 Processing` once a request has waited 5 ms, and again each time that its age has grown by half. It does so only while it hears its quorum and its disk answers, since otherwise another replica would do better.
+A client asks the next replica when it has heard nothing by twice the age of the last word, and 25 ms. Most takes are answered before the first word, and one that waits 2.5 s costs about a dozen.
+
+Python's `http.client` takes a 102 for the answer, so it must be asked for. The request does that in `Connection`, which is for one hop only, so that no proxy is sent one on its client's behalf.
+
+The console still asks a second replica after 60 ms. A panel has one connection to one replica, which forwards its presses again to a new leader. If that replica freezes, only the panel can go elsewhere.
+
+## Finding out sooner
+
+An election takes three round trips. So it is worth holding once the leader has been silent for about as long, but only if a request is waiting: otherwise nothing is gained.
+A follower that holds a request now stands after a heartbeat and two round trips, which is 22 ms at Larkspur, and asks the voters to judge by the same.
+
+- Twice the longest stall of the last 15 to 30 s counts in place of the round trips, if it is more. The follower's own stalls count as well as its leader's: hosts share their weather, and that doubles the samples.
+  It also keeps a stall of the whole machine from deposing anyone.
+- A voter that still hears the leader refuses, as before.
+- There is no hurry in the first 2 s of a term, so that a new leader's extra work brings on no second election.
+
+In `Raft.*`, a successor is ready at worst 43 ms after a freeze, in 100 seeds, where it was 94. With every host pausing for 5 to 30 ms about every 10 s, and requests always waiting, 58 pauses of the leader caused no election (one seed).
+The first stall of over 12 ms on a calm host can cause one, if a request waits. So can planning a salvo of some thousands of routes.
+
+## Figures
+
+All are simulated, with no cost for work. The plant is `tenth.toml`, with `leader-frozen`'s events and salvos of 200. No take failed.
+
+| The slowest take, ms | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| before | 243 | 249 | 247 |
+| before, asking two replicas at once: the most that a client can gain | 117 | | |
+| the quicker election, asking two at once | 77 | | |
+| **the quicker election, and the rule above** | 76 | 82 | 80 |
+
+On all of Larkspur, `leader-frozen` had 77 ms with seed 1. `leader-killed` on the tenth had 57. **Neither was run on real processes,** where the followers' own stalls lengthen the wait.
+
+With a node frozen for 700 ms under a salvo that requires all, operators sent 925 requests for 855 salvos before, and 855 after.
+In `runaway-client`, where the replicas themselves are starved and so say nothing, they sent 1,134 for 1,000 against 1,085, and 77% of frames were clean against 80% (one seed).
+
+## What counts as a flood
+
+On 44 machines the rule against floods refused 1.2% of match day's requests. It allowed every plant 1,000 routes a second with a burst of 1,000, which three big salvos in a second exceed, and one `full` process anywhere held the user back everywhere.
+
+The rate and the burst are now a quarter of the plant's destinations, if that is more. In `Floods.*`, an hour of match day through a strained process has no refusal on Larkspur's 9,000, and over 1% by the old rate.
+Past that, only takes that would pass a strained process are held. Counting each process's own share was the other choice, but processes that share a host share its strain, and each would have seen too little to act.
+
+`fabric-lab verdict` called every such refusal unfounded, since it did not know that work takes time. It was wrong, and now judges as a real drill does. The judge's own rate grew with the product's, so it would still charge match day's refusals.

@@ -1,0 +1,74 @@
+// A replica tells a client that its request is queued, but only while asking another would not help.
+#include "control/hedging.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/known_issue.h"
+#include "tests/registry/core/rig.h"
+
+namespace fabric::test {
+namespace {
+
+class Hedging : public testing::Test, protected Rig {
+ protected:
+  Hedging() { start(5s); }
+
+  // When a client that follows the rule would have asked another replica, if before its answer.
+  std::optional<Nanos> hedge_of(ProcessId via, SalvoRequest request) {
+    const TrueTime sent = sim.now();
+    Nanos next_ask = hedging::kSilence;
+    request.patience.on_queued = [&] {
+      ++words;
+      if (sim.now() - sent < next_ask) next_ask = hedging::next_ask(sim.now() - sent);
+    };
+    submit(via, request);
+    took = sim.now() - sent;
+    return next_ask < took ? std::optional(next_ask) : std::nullopt;
+  }
+
+  int words = 0;
+  Nanos took{0};
+};
+
+TEST_F(Hedging, ARequestThatWaitsForANodeIsNotSentAgain) {
+  const ProcessId node = process("out2");
+  sim.set_paused(node, true);
+  sim.at(sim.now() + 700ms, [&] { sim.set_paused(node, false); });
+  EXPECT_FALSE(
+      hedge_of(follower(),
+               {.id = "all", .require_all = true, .routes = {route("mon1", "cam2"), route("far1", "cam2")}}));
+  EXPECT_GT(took, 700ms);
+  EXPECT_LE(words, 12);
+}
+
+TEST_F(Hedging, KnownIssueATakeOnAHealthyNodeWaitsForNoSalvoThatRequiresAll) {
+  const KnownIssue issue("waited");
+  const ProcessId node = process("out2");
+  sim.set_paused(node, true);
+  sim.at(sim.now() + 600ms, [&] { sim.set_paused(node, false); });
+  const SalvoRequest all{
+      .id = "all", .require_all = true, .routes = {route("mon1", "cam2"), route("far1", "cam2")}};
+  on(leader(), [&](LocalTime now) { registry(leader()).submit(now, all, [](const Answer&) {}); });
+  run(50ms);
+  const Answer answer = submit({.id = "single", .routes = {route("mon1", "cam3")}});
+  EXPECT_LT(answer->time - answer->asked, 100ms) << "it waited";
+}
+
+TEST_F(Hedging, AReplicaThatIsCutOffSoonFallsSilent) {
+  const ProcessId via = follower();
+  tap = [via](ProcessId from, ProcessId to, std::string_view) { return from != via && to != via; };
+  EXPECT_LE(hedge_of(via, {.id = "take", .routes = {route("mon1", "cam2")}}).value_or(1h), 150ms);
+}
+
+TEST_F(Hedging, ATakeCutsSoonAfterItsLeaderFreezes) {
+  const ProcessId via = follower();
+  sim.set_paused(leader(), true);
+  const Answer answer = submit(via, {.id = "take", .routes = {route("mon1", "cam2")}});
+  EXPECT_LE(answer->time - answer->asked, 80ms);
+  run(100ms);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(counter(process("out1"), "takes_missed"), 0);
+}
+
+}  // namespace
+}  // namespace fabric::test
