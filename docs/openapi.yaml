@@ -56,6 +56,8 @@ paths:
     get:
       operationId: lookUpSalvo
       summary: What became of a salvo
+      parameters:
+        - {name: phases, in: query, schema: {type: boolean}, description: Add where its time went}
       responses:
         "200": {$ref: "#/components/responses/Salvo"}
         "404": {$ref: "#/components/responses/Salvo", description: Not on record}
@@ -846,6 +848,35 @@ components:
         warnings: {type: array, items: {type: string}, description: Sources that would newly be out of reach}
         unprotected: {type: integer, description: Destinations that would lose their second plane}
         settling: {const: true, description: The only objection is a cut that has yet to be reported}
+        phases:
+          description: >-
+            If asked for, of a recent salvo that named no frame. Times are milliseconds after it was asked,
+            and null where a node has told of none
+          type: object
+          additionalProperties: false
+          required: [stored_ms, frame_ms, nodes]
+          properties:
+            stored_ms: {type: number, description: When this replica applied its entry}
+            frame_ms: {type: [number, "null"]}
+            waited_for:
+              description: The last node to be ready, once all have reported or have had a second to
+              type: object
+              additionalProperties: false
+              required: [node, step]
+              properties: {node: {type: string}, step: {enum: [media, entry]}}
+            nodes:
+              description: In the order in which they were ready
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                required: [name, routes, hint_ms, media_ms, entry_ms]
+                properties:
+                  name: {type: string}
+                  routes: {type: integer}
+                  hint_ms: {type: [number, "null"]}
+                  media_ms: {type: [number, "null"]}
+                  entry_ms: {type: [number, "null"]}
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
         action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge]}

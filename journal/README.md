@@ -87,6 +87,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The replicated log](log.md), with [`etcd-log`](../experiments/etcd-log), [`log-store`](../experiments/log-store)
 - [Old entries replay in a frozen copy](frozen-migration.md)
 - [Failing over within a few frames](failover.md)
+- [A frozen leader, clients that ask twice, and what counts as a flood](hedging.md)
 - [Losing the leader, and a full host](trouble-stays-small.md)
 - [Changing which replicas vote](voters.md)
 - [Nothing enters the log unless it applies](sound-entries.md)
@@ -141,6 +142,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Recording real machines, and replaying them](recorded-weather.md)
 - [Salvos between machines](salvos-between-machines.md), with [`starved-hosts`](../experiments/starved-hosts)
 - [Where the time goes](where-the-time-goes.md)
+- [A salvo's phases, in the product](phases.md)
 - [What a stall costs on real machines](late-is-not-lost.md)
 - [Going wide](wide.md)
 - [Beside the peers](peers.md), with [`bare-router`](../experiments/bare-router), [`receive-calls`](../experiments/receive-calls), [`send-calls`](../experiments/send-calls)

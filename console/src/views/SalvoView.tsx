@@ -16,6 +16,7 @@ import { CancelButton, Fates } from "../parts/Fates";
 import { Grid } from "../parts/Grid";
 import { Headings } from "../parts/Headings";
 import { usePoll, useSession } from "../parts/hooks";
+import { Phases } from "../parts/Phases";
 import { Badge } from "../parts/Shape";
 
 const TROUBLE_FIRST: Result[] = [
@@ -129,6 +130,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
           ) : null,
         )}
       </dl>
+      {recorded?.outcome === "accepted" && <Phases id={id} />}
       <Headings columns="routes" names={HEADINGS} />
       <Grid
         label="Routes"

@@ -34,6 +34,7 @@ void Agent::take_edition(LocalTime now, const Plant& plant) {
     needing_new_frame_ -= lines_[slot].needs_new_frame ? 1 : 0;
     awaiting_vouching_ -= lines_[slot].awaits_vouching ? 1 : 0;
   }
+  phases_.forget_flows();
   arrivals_.forget_flows();
   armed_.forget();
   plant_ = &plant;
@@ -182,6 +183,8 @@ void Agent::on_hint(PlantTime now, ProcessId from, const pb::Hint& hint) {
     Flows flows = decode_flows(rest.first(plant_->destinations[destination].levels.size()));
     rest = rest.subspan(flows.size());
     if (!is_sound(destination, flows)) continue;  // the leader will reject this route
+    phases_.on_hint(now, hint.key(), destination, flows,
+                    first_due(plant_->destinations[destination], not_before));
     crosspoints_[slots_[destination]].hint(hint.key(), flows, now, not_before, decode_time(hint.overdue()),
                                            hint.round() != 0);
     work_ += kWorkForATake * crosspoint(destination).in_sight();
@@ -278,6 +281,7 @@ LocalTime Agent::poll(LocalTime now) {
     contacts_.report_by({});
   }
 
+  if (clock_.locked()) phases_.poll(clock_.plant_time(now));
   const LocalTime next = send_reports(now);
   aired_.poll(contacts_.clock().now());
   return pushes_.empty() ? next : now;

@@ -15,6 +15,7 @@
 #include "node/agent/headings.h"
 #include "node/agent/lost_frames.h"
 #include "node/agent/new_frames.h"
+#include "node/agent/phase_log.h"
 #include "node/agent/pushes.h"
 
 namespace fabric {
@@ -177,6 +178,7 @@ class Agent final : public Switcher {
   std::optional<pb::Farewell> farewell_;
   LostFrames lost_frames_;
   AiredNote aired_;
+  PhaseLog phases_{media_};
   Arrivals arrivals_{media_};
   ArmedSalvos armed_{media_, channel_};
   std::vector<Line> lines_;

@@ -65,6 +65,10 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
         !std::ranges::all_of(message.takes(), sound_take))
       return false;
     new_frames_.note(message);
+    for (const Take& take : timeline->takes) {
+      if (take.immediate && revision_ > 0 && take.entry > crosspoint.timeline().revision)
+        phases_.on_entry(now, take.key, destination, take.flows, take.frame);
+    }
     if (!lines_[slot].has_played) aired_.recall(plant_->destinations[destination], *timeline);
     timeline->term = waiting.push.term();
     crosspoint.update(std::move(*timeline), now);

@@ -25,6 +25,7 @@ LocalTime Agent::send_reports(LocalTime now) {
     add_observations(replica.report_number, report);
     blemishes_.report(replica.id, replica.report_number, report);
     arrivals_.report(replica.report_number, report);
+    phases_.report(replica.report_number, report);
     takes.Swap(report.mutable_takes());
     channel_.send(replica.id, message);
     takes.Swap(report.mutable_takes());
@@ -115,6 +116,7 @@ pb::Report Agent::survey(LocalTime now) {
   report.set_told_through(dated_ ? epoch_ns(told) : 0);
   blemishes_.survey(time, report_number_, [this](DestinationId id) { return lines_[slots_[id]].last_frame; });
   blemishes_.forget(time, contacts_.held_by_most());
+  phases_.survey(time, report_number_);
   arrivals_.survey(time, report_number_);
   for (pb::TakeReport& take : *report.mutable_takes()) {
     if (take.has_miss()) arrivals_.explain(time, take);

@@ -128,6 +128,10 @@ void Registry::watch_stalls(const Stalls& stalls) { replica_->watch_stalls(stall
 
 Annals Registry::annals() { return replica_->chronicle.freeze(); }
 
+std::optional<SalvoPhases> Registry::phases(SalvoKey key) const {
+  return replica_->phases.find(replica_->context.time(), key);
+}
+
 as_run::View Registry::as_run_view() { return replica_->recorder->view(); }
 
 void Registry::stop_as_run() { replica_->recorder->stop(); }

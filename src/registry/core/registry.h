@@ -7,6 +7,7 @@
 #include "plant/paths.h"
 #include "registry/as_run/storage.h"
 #include "registry/evidence/chronicle.h"
+#include "registry/evidence/phase_book.h"
 #include "registry/evidence/status.h"
 #include "registry/state/restored.h"
 
@@ -85,8 +86,9 @@ class Registry {
 
   // What this replica has seen change. It may be called from a status callback, and needs no poll.
   registry::Annals annals();
-  as_run::View as_run_view();  // likewise
-  void stop_as_run();          // as the last call of a process that was told to stop
+  std::optional<registry::SalvoPhases> phases(SalvoKey key) const;  // likewise
+  as_run::View as_run_view();                                       // likewise
+  void stop_as_run();  // as the last call of a process that was told to stop
 
   void after(LocalTime now, Nanos delay, std::function<void(LocalTime now)> task);
 

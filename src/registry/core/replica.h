@@ -14,6 +14,7 @@
 #include "registry/core/request_tracker.h"
 #include "registry/core/shared_lamps.h"
 #include "registry/evidence/chronicle.h"
+#include "registry/evidence/phase_book.h"
 #include "registry/evidence/status.h"
 #include "registry/planning/loans.h"
 #include "registry/planning/overbooking.h"
@@ -62,6 +63,7 @@ class Replica final : public log::Application {
   std::function<void()> tidy;
   Context context;
   Chronicle chronicle;
+  PhaseBook phases;
   Listeners listeners{context};
   SharedLamps lamps{context};
   std::unique_ptr<as_run::Recorder> recorder;

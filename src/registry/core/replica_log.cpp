@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/codec.h"
+#include "control/digest.h"
 #include "registry/as_run/recorder.h"
 #include "registry/core/replica.h"
 #include "registry/core/strangers.h"
@@ -54,6 +55,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
     if (!entry->has_salvo() || !leader_.has_planned(entry->salvo())) context.reservations.touch(changed);
     if (entry->has_salvo()) rush_.note(context.steady(), changed.size());
     chronicle.on_entry(dated_, *entry, context.state);
+    if (entry->salvo().immediate()) phases.note_stored(context.time(), digest(entry->salvo().result().id()));
     if (context.state.drains()->revision == context.state.revision())
       probe(entry->salvo().result().subject());
     if (entry->has_adopt()) probe(entry->adopt().node());  // its report fetches its routes

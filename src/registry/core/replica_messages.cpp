@@ -124,6 +124,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
     reconciler_.on_news();
     if (in_service_) context.reservations.on_report(report);
     recorder->outages().on_report(from, report);
+    phases.hear(from, report);
     if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
   } else {
     ++context.counts.stale_reports;

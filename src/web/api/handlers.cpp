@@ -1,5 +1,6 @@
 #include "web/api/handlers.h"
 
+#include "control/digest.h"
 #include "node/agent/agent.h"
 #include "registry/core/registry.h"
 #include "web/api/front.h"
@@ -64,6 +65,21 @@ void add_changes(Router& router, const routing::Requests& requests, const GetNam
     requests.cancel({.id = salvo_id(call), .who = who_asks(call.request), .patience = {call.request.age}},
                     answer_as(SalvoVerb::cancel, names, std::move(reply)));
   });
+}
+
+void add_look_up(Router& router, const routing::Service& service, const Registry& registry,
+                 const GetNames& names) {
+  const auto look_up = [service, &registry, names](const Call& call, web::Reply reply) {
+    auto answer = [&registry, names, with_phases = read_query_flag(call, "phases"),
+                   reply = std::move(reply)](const std::shared_ptr<const SalvoResult>& result) {
+      const bool shows = with_phases && result->outcome == Outcome::accepted;
+      reply([names, result, phases = shows ? registry.phases(digest(result->id)) : std::nullopt] {
+        return write_salvo(*result, SalvoVerb::look_up, names(), phases ? &*phases : nullptr);
+      });
+    };
+    service.look_up(salvo_id(call), std::move(answer));
+  };
+  router.add({"GET", "/api/v1/salvos/{id}", {"phases"}}, look_up);
 }
 
 // A node knows only its own destinations. Few nodes are ever asked, so the names are prepared on first use.
@@ -166,9 +182,7 @@ Router replica_routes(const ProcessView& process, Registry& registry,
   const GetNames names = [replica]() -> const Names& { return replica->names(); };
   add_changes(router, service, names);
   add_takes(router, http::kLargeSalvosPath, service, names);
-  router.add({"GET", "/api/v1/salvos/{id}"}, [service, names](const Call& call, web::Reply reply) {
-    service.look_up(salvo_id(call), answer_as(SalvoVerb::look_up, names, std::move(reply)));
-  });
+  add_look_up(router, service, registry, names);
   add({"GET", "/api/v1/plant"}, &Replica::show<plant_view>);
   add({"GET", "/api/v1/destinations", {"name", "site", "node", "status", "needs"}},
       &Replica::show<destinations_view>);

@@ -10,6 +10,10 @@
 #include "web/api/names.h"
 #include "web/api/router.h"
 
+namespace fabric::registry {
+struct SalvoPhases;
+}
+
 namespace fabric::api {
 
 // Throws BadRequest if the body has the wrong shape. A name that is unknown refuses only its own route.
@@ -51,7 +55,8 @@ JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t plac
 
 enum class SalvoVerb : std::uint8_t { submit, look_up, cancel };
 
-web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names);
+web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names,
+                          const registry::SalvoPhases* phases = nullptr);
 
 // Replies with what `write` makes of the result, or has a stale request read again.
 SalvoCallback reply_with(web::Reply reply, std::function<web::Response(const SalvoResult&)> write);

@@ -1,5 +1,6 @@
 #include "web/api/json_text.h"
 #include "web/api/level_runs.h"
+#include "web/api/phases_json.h"
 #include "web/api/salvo_json.h"
 #include "web/api/words.h"
 
@@ -109,10 +110,12 @@ JsonText& write_heading(JsonText& json, const SalvoResult& result, const Plant& 
   return json.close(']');
 }
 
-web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names) {
+web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names,
+                          const registry::SalvoPhases* phases) {
   JsonText json;
   write_heading(json.open('{'), result, names.plant());
   json.key("rejected").number(std::ranges::count(result.routes, TakeState::rejected, &RouteResult::state));
+  if (phases != nullptr) write_phases(json.key("phases"), names.plant(), result, *phases);
   json.key("routes").open('[');
   for (std::size_t i = 0; i < result.routes.size(); ++i)
     write_route(json.open('{'), result, i, result.routes[i], names).close('}');

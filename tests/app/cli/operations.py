@@ -150,6 +150,14 @@ class Events(WithPlant):
         elsewhere, _ = self.listen("reg2", last_id, lambda text: "while-away" in text)
         self.assertTrue(elsewhere.startswith("event: reset\n"))
 
+    def test_why_shows_what_a_salvo_waited_for(self) -> None:
+        self.expect(0, "take", "mon4", "cam2", "--id", "timed")
+        why = ("why", "--salvo", "timed")
+        wait_until(lambda: "It waited for" in self.plant.fabric(*why).stdout, "its node has reported")
+        self.assertRegex(self.plant.fabric(*why).stdout, r"NODE +ROUTES +HINT +MEDIA +ENTRY")
+        self.expect(2, "why", says="--salvo")
+        self.expect(2, "why", "mon4", "--salvo", "timed")
+
     def test_why_and_drain(self) -> None:
         self.expect(0, "take", "mon4", "(none)")
         wait_until(

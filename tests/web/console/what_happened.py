@@ -128,6 +128,12 @@ class Log(WithConsole):
         self.page.type("2")
         self.page.see("main", "Change a setting")
 
+    def test_a_salvo_shows_which_node_it_waited_for(self) -> None:
+        self.change("POST", "salvos", routes=[{"destination": "mon3", "source": "cam3"}])
+        self.open()
+        self.page.type("2")
+        self.page.see(".phases", "It waited for")
+
     def test_the_as_run_log_has_every_level_that_cut(self) -> None:
         routes = [{"destination": "mon1", "source": "cam2"}, {"destination": "mon2", "audio": None}]
         salvo = self.change("POST", "salvos", routes=routes)["id"]
