@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs match day on separate machines: `prepare` once, `steer` and `run` on each, then `verdict`.
+"""Runs match day on separate machines: `prepare` once, `steer`, `run` and `bare` on each, then `verdict`.
 
 To compare builds, give each run its own --build and --name. See docs/scale.md.
 """
@@ -8,6 +8,7 @@ import argparse
 import gzip
 import json
 import os
+import re
 import shutil
 import ssl
 import subprocess
@@ -18,11 +19,14 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
+import bare_salvo
 import dates
+import phases
 
 HERE = Path(__file__).resolve().parent
 LAUNCH_S = 32  # from the dates' check until the judged part
 WITNESS_S = 12  # to load the plant and open the rings, which for ten Larkspurs takes over 4 s
+FIRST_PORT = 7000  # which is the first replica's
 STARVED = 0.2  # the share of its CPU time that a machine may lose to its host
 
 # A failed salvo counts as infinitely slow, so the limit on p99 also lets no more than 1% fail.
@@ -88,16 +92,32 @@ def sleep_until(date: float) -> None:
     time.sleep(max(date - time.time(), 0))
 
 
-def metrics(kept: Path, secrets: Path) -> bytes:
+class Viewer:
+    def __init__(self, secrets: Path) -> None:
+        self.trust = ssl.create_default_context(cafile=secrets / "authority.pem")
+        self.headers = {"Authorization": f"Bearer {(secrets / 'viewer.token').read_text().strip()}"}
+
+    def get(self, url: str) -> bytes:
+        request = urllib.request.Request(url, headers=self.headers)
+        with urllib.request.urlopen(request, context=self.trust, timeout=5) as reply:
+            return bytes(reply.read())
+
+
+def metrics(kept: Path, viewer: Viewer) -> bytes:
     """Of every process on this machine. The judge reads none of them, but they explain a bad run."""
-    trust = ssl.create_default_context(cafile=secrets / "authority.pem")
-    headers = {"Authorization": f"Bearer {(secrets / 'viewer.token').read_text().strip()}"}
-    text = b""
-    for process in json.loads((kept / "plant.json").read_text())["processes"]:
-        request = urllib.request.Request(f"{process['url']}/metrics", headers=headers)
-        with urllib.request.urlopen(request, context=trust, timeout=5) as reply:
-            text += reply.read()
-    return text
+    processes = json.loads((kept / "plant.json").read_text())["processes"]
+    return b"".join(viewer.get(f"{process['url']}/metrics") for process in processes)
+
+
+def look_up_phases(record: Path, replica: str, viewer: Viewer) -> list[Any]:
+    def get(path: str) -> Any:
+        try:
+            return json.loads(viewer.get(f"https://{replica}:{FIRST_PORT}{path}"))
+        except OSError as error:  # the table counts those that it lacks
+            print(f"{path}: {error}", file=sys.stderr)
+            return {}
+
+    return phases.look_up(json.loads(record.read_text()), get)
 
 
 def run(options: argparse.Namespace) -> None:
@@ -135,17 +155,23 @@ def run(options: argparse.Namespace) -> None:
             watching = subprocess.Popen(witness)
             sleep_until(options.begin)
             first = counters()
-            if watching.wait() != 0:
+            samples = phases.sample_cpus(lambda: watching.poll() is not None)
+            if watching.returncode != 0:
                 sys.exit("the witness failed")
             used = {key: value - first[key] for key, value in counters().items()}
+            viewer = Viewer(folder / "secrets")
+            if not up:  # first, since the replicas only linger
+                salvos = look_up_phases(work / "record.json", addresses[0], viewer)
+                phases.save(out / "phases.json.gz", salvos)
             after, _ = dates.behind(reference)
             machine = {"address": options.address, "date_off_s": max(abs(before), abs(after)) + doubt, **used}
+            machine["half_trip_s"] = doubt
+            phases.save(out / f"cpus-{options.address}.json.gz", {**machine, "samples": samples})
             (out / f"machine-{options.address}.json").write_text(json.dumps(machine))
             record = gzip.compress((work / "record.json").read_bytes())
             (out / f"record-{options.address}.json.gz").write_bytes(record)
             if up:
-                counts = gzip.compress(metrics(kept, folder / "secrets"))
-                (out / f"metrics-{options.address}.gz").write_bytes(counts)
+                (out / f"metrics-{options.address}.gz").write_bytes(gzip.compress(metrics(kept, viewer)))
             # The operators are still looking salvos up, and the others comparing their dates.
             time.sleep(options.linger)
         finally:
@@ -153,6 +179,34 @@ def run(options: argparse.Namespace) -> None:
                 up.terminate()
                 up.wait()
                 shutil.make_archive(str(out / f"logs-{options.address}"), "gztar", kept / "logs")
+
+
+def bare(options: argparse.Namespace) -> None:
+    """The bare loop, and bare salvos through its traffic: what these machines allow any product."""
+    kinds, _ = phases.places(options.folder / "plant.toml")
+    replicas, rooms, cores, venues = (
+        [each for each in kinds if kinds[each] == kind] for kind in ("replica", "room", "core", "venue")
+    )
+    addresses = (options.folder / "addresses").read_text().split()
+    if len(set(addresses)) < len(addresses):
+        sys.exit("the bare loop needs an address for each machine")
+    machines = bare_salvo.Machines(replicas, rooms, cores, venues, addresses[-1])
+    os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(2))  # as the product's media has
+    loop = None
+    if options.address in rooms + cores + venues:
+        command = [options.build / "bare_across", "--address", options.address, "--begin", str(options.begin)]
+        command += ["--seconds", str(options.seconds), "--rooms", *rooms, "--cores", *cores]
+        command += ["--venues", *venues, *options.loop]
+        loop = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    salvos = bare_salvo.play(machines, options.address, options.begin, options.seconds)
+    said = loop.communicate()[0] if loop else ""
+    if loop and loop.returncode != 0:
+        sys.exit("the bare loop failed")
+    counts = re.findall(r"(\d+) ms ahead: (\d+) of (\d+)", said)
+    frames = {ahead: [int(clean), int(total)] for ahead, clean, total in counts}
+    out: Path = options.out / options.name
+    out.mkdir(parents=True, exist_ok=True)
+    phases.save(out / f"bare-{options.address}.json.gz", {"salvos": salvos, "frames": frames})
 
 
 def verdict(options: argparse.Namespace) -> None:
@@ -178,14 +232,20 @@ def verdict(options: argparse.Namespace) -> None:
         command += ["--starved", *starved] if starved else []
         command += options.judging
         sys.stdout.flush()
-        sys.exit(subprocess.run([*command, "--report", options.out / f"{options.name}.json"]).returncode)
+        report = options.out / f"{options.name}.json"
+        report.unlink(missing_ok=True)
+        status = subprocess.run([*command, "--report", report]).returncode
+    if report.exists():
+        half_trip_ms = 1000 * phases.at_share((each["half_trip_s"] for each in machines), 0.5)
+        phases.print_table(options.out, options.name, options.folder / "plant.toml", half_trip_ms)
+    sys.exit(status)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", type=Path, default=HERE.parent / "build", help="where the programs are")
     steps = parser.add_subparsers(required=True)
-    step = {each: steps.add_parser(each.__name__) for each in (prepare, steer, run, verdict)}
+    step = {each: steps.add_parser(each.__name__) for each in (prepare, steer, run, bare, verdict)}
     for function, each in step.items():
         each.set_defaults(step=function)
         each.add_argument("folder", type=Path, help="of the plant, its drill and its credentials")
@@ -196,13 +256,16 @@ def main() -> None:
     step[prepare].add_argument("--breakaways", type=float, default=0.05, help="0 if clocks cannot be proven")
     step[prepare].add_argument("--shape", type=str.split, default=[], help="more options for hosts.py")
     step[steer].add_argument("--chronyd", default="chronyd", help="the program")
-    for function in (steer, run):
+    for function in (steer, run, bare):
         step[function].add_argument("--address", required=True, help="of this machine")
     step[run].add_argument("--begin", type=int, required=True, help="a Unix time, 40 s or more ahead")
     step[run].add_argument("--dir", type=Path, help="the plant's, to run it again after a power cut")
     step[run].add_argument("--linger", type=float, default=12, help="seconds to play on after the end")
+    step[bare].add_argument("--begin", type=int, required=True, help="a Unix time, 5 s or more ahead")
+    step[bare].add_argument("--seconds", type=int, default=60)
+    step[bare].add_argument("--loop", type=str.split, default=[], help="more options for bare_across")
     step[verdict].add_argument("--judging", type=str.split, default=[], help="options for fabric-lab verdict")
-    for function in (run, verdict):
+    for function in (run, bare, verdict):
         step[function].add_argument("--out", type=Path, required=True, help="the folder of records")
         step[function].add_argument("--name", default="report", help="of this run, among those in --out")
     options = parser.parse_args()
