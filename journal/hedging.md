@@ -32,7 +32,7 @@ A follower that holds a request now stands after a heartbeat and two round trips
 - A voter that still hears the leader refuses, as before.
 - There is no hurry in the first 2 s of a term, so that a new leader's extra work brings on no second election.
 
-In `Raft.*`, a successor is ready at worst 43 ms after a freeze, in 100 seeds, where it was 94. With every host pausing for 5 to 30 ms about every 10 s, and requests always waiting, 58 pauses of the leader caused no election (one seed).
+In `Raft.*`, a successor is ready at worst 43 ms after a freeze, in 100 seeds. With no request waiting it [takes up to 94](failover.md). With every host pausing for 5 to 30 ms about every 10 s, and requests always waiting, 58 pauses of the leader caused no election (one seed).
 The first stall of over 12 ms on a calm host can cause one, if a request waits. So can planning a salvo of some thousands of routes.
 
 ## Figures

@@ -1,4 +1,4 @@
-#include "web/api/patterns.h"
+#include "plant/patterns.h"
 
 #include <gtest/gtest.h>
 
