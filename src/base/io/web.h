@@ -26,6 +26,10 @@ struct Request {
   std::function<std::chrono::nanoseconds()> age;  // of a change, since this host received it; may be unset
   std::shared_ptr<const pb::User> user;           // if it came with a person's own token
   bool claims_a_user = false;  // its From header has the name of one, but it lacks their token
+
+  // Tells the client that its change is waiting its turn, so that it asks no other replica. A client sets
+  // this to hear of it, and a handler finds it set if its client has. Any thread may call it.
+  std::function<void()> on_queued;
 };
 
 // The sending side of a long-lived reply. Any thread may use it, and no call blocks.
