@@ -46,10 +46,18 @@ All are simulated, with no cost for work. The plant is `tenth.toml`, with `leade
 | the quicker election, asking two at once | 77 | | |
 | **the quicker election, and the rule above** | 76 | 82 | 80 |
 
-On all of Larkspur, `leader-frozen` had 77 ms with seed 1. `leader-killed` on the tenth had 57. **Neither was run on real processes,** where the followers' own stalls lengthen the wait.
+On all of Larkspur, with seed 1, `leader-frozen` had 77 ms and `leader-killed` 57, and no take failed.
+
+**The gain is not shown on real processes,** where the followers' own stalls lengthen the wait. The only runs were of the tenth on four CPUs of an overloaded machine, in a build with little optimization, and the judge failed all six.
+In three pairs, 77%, 53% and 66% of single takes failed before, and 40%, 65% and 82% after.
 
 With a node frozen for 700 ms under a salvo that requires all, operators sent 925 requests for 855 salvos before, and 855 after.
 In `runaway-client`, where the replicas themselves are starved and so say nothing, they sent 1,134 for 1,000 against 1,085, and 77% of frames were clean against 80% (one seed).
+
+## Still open: a take behind a salvo that requires all
+
+In that run with a frozen node, the slowest 1% of single takes needed 675 ms, before and after. A salvo that requires all waits outside the log, and later takes for its destinations wait behind it.
+To let one pass, its entry must name the salvos that it passed, or a new leader would let the earlier one undo it. The salvo's entry would then keep those levels as they are, and its route would end as `replaced`. That is not built.
 
 ## What counts as a flood
 
