@@ -57,6 +57,8 @@ paths:
     get:
       operationId: lookUpSalvo
       summary: What became of a salvo
+      parameters:
+        - {name: phases, in: query, schema: {type: boolean}, description: Add where its time went}
       responses:
         "200": {$ref: "#/components/responses/Salvo"}
         "404": {$ref: "#/components/responses/Salvo", description: Not on record}
@@ -309,6 +311,15 @@ paths:
                     loss: {type: number, description: From 0 to 1}
                     burst_ms: {type: number, description: How long a loss lasts on average}
                     full_at_bits_per_s: {type: integer, description: Only if it has been full in the last 10 s}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/hosts:
+    get:
+      operationId: listHosts
+      summary: The hosts that dial in, and their lines
+      responses:
+        "200":
+          description: As this replica and the hubs know them, with or without a quorum
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Host"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/locks:
     get:
@@ -643,6 +654,41 @@ paths:
                   recovered_ns: {type: integer, description: "Of the last forced recovery or restore, up to 5 s early"}
                   confirmed_ns: {type: [integer, "null"], description: When a quorum confirmed the edition}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/hosts:
+    post:
+      operationId: exchangeHosts
+      summary: For the plant's own hubs, which exchange their rosters with each replica
+      responses:
+        "200":
+          description: The replica's entries for that hub
+          content: {application/x-protobuf: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/hosts/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: revokeHost
+      summary: End a host's identity or invitation
+      responses:
+        "200":
+          description: It is on this replica's disk. It holds on a line once that has `hub_told`
+          content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/hosts/{name}/invitation:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: inviteHost
+      summary: Make a one-time invitation, in place of any earlier one. A host that has joined gets 409
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {expires_in_s: {type: integer, default: 86400, maximum: 7776000}}}
+      responses:
+        "201":
+          description: With the invitation, which is not shown again
+          content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/log:
     get:
       operationId: showLog
@@ -922,6 +968,35 @@ components:
         warnings: {type: array, items: {type: string}, description: Sources that would newly be out of reach}
         unprotected: {type: integer, description: Destinations that would lose their second plane}
         settling: {const: true, description: The only objection is a cut that has yet to be reported}
+        phases:
+          description: >-
+            If asked for, of a recent salvo that named no frame. Times are milliseconds after it was asked,
+            and null where a node has told of none
+          type: object
+          additionalProperties: false
+          required: [stored_ms, frame_ms, nodes]
+          properties:
+            stored_ms: {type: number, description: When this replica applied its entry}
+            frame_ms: {type: [number, "null"]}
+            waited_for:
+              description: The last node to be ready, once all have reported or have had a second to
+              type: object
+              additionalProperties: false
+              required: [node, step]
+              properties: {node: {type: string}, step: {enum: [media, entry]}}
+            nodes:
+              description: In the order in which they were ready
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                required: [name, routes, hint_ms, media_ms, entry_ms]
+                properties:
+                  name: {type: string}
+                  routes: {type: integer}
+                  hint_ms: {type: [number, "null"]}
+                  media_ms: {type: [number, "null"]}
+                  entry_ms: {type: [number, "null"]}
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
         action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge, enrol, revoke]}
@@ -1222,6 +1297,28 @@ components:
         number: {type: integer, description: "By which panels know it, from 1. Only in a plant with panels or tally"}
         tally: {enum: [red, green, amber], description: "From the mixer, while a lamp is lit. Amber is red and green together"}
         tally_remembered: {const: true, description: "The mixer has not repeated it since every replica restarted"}
+    Host:
+      type: object
+      additionalProperties: false
+      required: [name, status, lines]
+      properties:
+        name: {type: string}
+        status: {enum: [uninvited, invited, expired, joined, revoked]}
+        expires_in_s: {type: integer, description: Of its invitation}
+        invitation: {type: string}
+        lines:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [hub, dial, plane, status, hub_told]
+            properties:
+              hub: {type: string}
+              dial: {type: string}
+              plane: {enum: [red, blue, both]}
+              status: {enum: [up, down, unknown]}
+              from: {type: string, description: The address and port that the hub last heard it from}
+              hub_told: {type: boolean, description: The hub has the latest invitation or revocation}
     Process:
       type: object
       additionalProperties: false
@@ -1230,7 +1327,8 @@ components:
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
         site: {type: string}
-        status: {enum: [alive, stale]}
+        status: {enum: [alive, stale, isolated]}
+        reason: {type: string, description: "Only if it is isolated: it reports, but can exchange no media with the rest"}
         leader: {type: boolean}
         version: {type: string, description: "Of the program, as the process last reported it"}
         drain: {enum: [draining, drained]}

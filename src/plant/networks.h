@@ -29,6 +29,17 @@ inline std::string address_of_leg(const Process& node, std::size_t leg) {
 // and the address is a group's, since each network has its own groups.
 Plane plane_of_port(const Process& node, const std::string& address, Plane plane);
 
+struct DialAddress {
+  std::string name;  // or an IPv4 address
+  std::uint16_t port = 0;
+};
+
+// As in Link::dial. Throws std::invalid_argument.
+DialAddress parse_dial(const std::string& text);
+
+// Which of its host's two lines a dialled link takes.
+inline std::uint32_t line_of(const Link& link) { return link.planes.red ? 0 : 1; }
+
 // Whether the two can have a control connection. If not, their messages go by the plant's links.
 bool has_direct_way(const Plant& plant, ProcessId a, ProcessId b);
 

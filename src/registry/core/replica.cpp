@@ -194,6 +194,7 @@ LocalTime Replica::poll_log() {
   const bool gathers = context.log->leading() && rush_.is_flood(context.steady());
   if (gathers && context.steady() < next_log_poll_) return context.evidence.clock().local(next_log_poll_);
   next_log_poll_ = context.steady() + timing::kEntryGather;
+  context.log->set_awaited(tracker.awaits_leader());
   return context.log->poll(context.now);
 }
 
@@ -221,6 +222,8 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
   latest[context.self].stored = drain_watch_.stored(context);
   latest[context.self].unheard = drain_watch_.unheard();
   latest[context.self].silent = silent_nodes(context);
+  std::vector<LinkId> links_down = present(context.shared_plant->links);
+  std::erase_if(links_down, std::bind_front(&Paths::link_up, &paths_));
   status_ = std::make_shared<const StatusSnapshot>(
       *context.shared_plant,
       StatusSnapshot::Contents{
@@ -245,6 +248,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .takes = context.evidence.takes(),
           .strains = paths_.strains(),
           .measured = paths_.measurements(),
+          .links_down = std::move(links_down),
           .stalls = longest_stalls(context),
           .overbooked = overbooking_.links(),
           .unadopted = context.unadopted(),

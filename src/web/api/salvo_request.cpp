@@ -339,6 +339,7 @@ SalvoRequest Asker::sign(SalvoRequest request) const {
 void read_sender(const web::Request& from, SalvoRequest& request) {
   request = Asker(from).sign(std::move(request));
   request.patience.age = from.age;
+  request.patience.on_queued = from.on_queued;
   request.patience.until = time_in_header(from, "Fabric-Deadline");
   if (const auto sent = time_in_header(from, "Fabric-Sent"))
     request.patience.senders_time = [sent, age = from.age] { return *sent + (age ? age() : 0ns); };
