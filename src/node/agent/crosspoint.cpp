@@ -84,7 +84,7 @@ void Crosspoint::replace_timeline(Timeline timeline, PlantTime now) {
         (active_.empty() && starts_on(take, next)))
       in_sight = &take - timeline.takes.data() + 1;
     if (const Take* known = take.late ? find_same(take) : nullptr;
-        known != nullptr && known->frame == take.frame)
+        known != nullptr && known->frame == take.frame && !known->awaits_pick())
       take.late = known->late;
     awaits_vouching_ = awaits_vouching_ || take.late;
     std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });

@@ -56,8 +56,11 @@ void Picker::find_all() {
   term_ = context_.log->status().term;
   for (const DestinationId id : context_.state.busy().all()) {
     for (const Take& take : context_.state.timeline(id).takes) {
-      const auto record =
-          take.is_open() && !salvos_.contains(take.key) ? context_.state.history().record(take.key) : nullptr;
+      if (!take.is_open()) continue;
+      // An adoption may bring an open take of a salvo that is closed.
+      if (const auto known = salvos_.find(take.key); known != salvos_.end() && !known->second.closed)
+        continue;
+      const auto record = context_.state.history().record(take.key);
       if (!record) continue;
       Salvo& salvo = add(take.key, record->result, take.opens, take.alone);
       salvo.last_call = std::max(salvo.last_call, context_.steady() + 2 * timing::kLastCall +
@@ -181,7 +184,13 @@ PlantTime Picker::soonest(const Salvo& salvo) const {
 
 // A leader that leads again has applied all that it proposed, so it cannot pick twice.
 void Picker::name(SalvoKey key, Salvo& salvo, PlantTime time, bool tells_nodes) {
+  // A bound that some nodes would hear of too late goes by the log alone, whose replicas then vouch for it.
+  const auto is_reached = [&](const auto& each) {
+    return context_.time_after_work() + way_to(each.first) < time;
+  };
+  tells_nodes = tells_nodes && (time < salvo.bound || std::ranges::all_of(salvo.parties, is_reached));
   pb::Entry entry;
+  if (!tells_nodes && !salvo.alone) entry.set_reach_by(epoch_ns(time - timing::kLastChance));
   entry.mutable_amend()->set_key(key);
   pb::AmendEntry::Picked& picked = *entry.mutable_amend()->mutable_picked();
   picked.set_frame(frame_from(time, context_.plant.house_rate).value);
@@ -235,6 +244,7 @@ bool Picker::call_off(SalvoKey key) {
   if (salvo.own && !salvo.alone && !salvo.picked) {
     salvo.called_off = true;
     name(key, salvo, salvo.bound, false);
+    salvo.called_off = salvo.picked.has_value();
   }
   return salvo.called_off;
 }

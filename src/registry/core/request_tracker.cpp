@@ -256,12 +256,15 @@ void RequestTracker::answer(const OpenRequest& open, const pb::Entry& entry) {
     stops_.add_lock(open.forwarded.request, false, open.deadline(), open.done);
   } else if (!context_.same_plant() && !quorum_.is_closed()) {
     // Its client may use the new edition at once, so this replica must have taken it up.
-    confirm(open.deadline() - now,
-            [done = open.done, result = on_record(context_, request.id)](bool) { done(result); });
+    confirm(open.deadline() - now, [this, open](bool) { answer_once_named(open); });
   } else {
-    open_.add(request.id, open.deadline(), open.done,
-              [this, id = request.id] { return on_record(context_, id); });
+    answer_once_named(open);
   }
+}
+
+void RequestTracker::answer_once_named(const OpenRequest& open) {
+  const std::string& id = open.request().id;
+  open_.add(id, open.deadline(), open.done, [this, id] { return on_record(context_, id); });
 }
 
 void RequestTracker::answer_without_entry(const OpenRequest& open) {
