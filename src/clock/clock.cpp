@@ -36,11 +36,6 @@ constexpr Nanos kLeap = 3s;
 // mutes.
 constexpr Nanos kMending = 3s;
 
-bool has_only_hosted_sources(const Plant& plant) {
-  return std::ranges::all_of(plant.processes,
-                             [](const Process& each) { return each.flows.empty() || each.clock.host; });
-}
-
 }  // namespace
 
 Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
@@ -108,7 +103,7 @@ void Clock::close(PortId port) {
 void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived) {
   Neighbour& neighbour = neighbours_.at(port);
   const std::optional<ptp::Message> parsed = ptp::parse(message);
-  if (!parsed || parsed->sender != neighbour.peer()) {
+  if (!parsed || (parsed->sender != neighbour.peer() && !neighbour.is_remote())) {
     ++malformed_;
     return;
   }
@@ -334,7 +329,8 @@ void Clock::heed_testimony(LocalTime now) {
   const bool astray = !on_hosts() && has_stepped(self_);
   follower_.set_astray(astray);
   if (!astray || !follower_.trusted() || follower_.stands_down(now)) return;
-  if (!has_stepped(follower_.timescale().tenure.root)) return;
+  const std::optional<ProcessId> root = follower_.ranking().find(follower_.timescale().tenure.root);
+  if (!root || !has_stepped(*root)) return;
   follower_.stand_down(now);
   on_own_step(false);
 }
@@ -488,9 +484,10 @@ ClockState Clock::state(LocalTime now) const {
   if (!locked()) return {};
   const Timescale& timescale = follower_.timescale();
   const Slew& slew = timescale.slew;
+  const auto id_of = [&](std::uint32_t number) { return follower_.ranking().find(number).value_or(number); };
   ClockState state{.locked = true,
-                   .leader = follower_.election().leader().process,
-                   .root = timescale.tenure.root,
+                   .leader = id_of(follower_.election().leader().process),
+                   .root = id_of(timescale.tenure.root),
                    .bound = bound(now),
                    .holdover = !follower_.fresh(now),
                    .confirmed = confirmed(now),

@@ -57,7 +57,7 @@ std::optional<PlantTime> Clock::limit_after_gap(LocalTime now) const {
   if (abs(now - gap_.second) > kDeadLink) return std::nullopt;
   std::optional<LocalTime> on_time;
   // If its own links to the middle are dead, the other plane's testimony needs the time.
-  if (lookout_.has_posts() && follower_.ranking().is_central(follower_.timescale().tenure.root))
+  if (lookout_.has_posts() && follower_.ranking().is_central_root(follower_.timescale().tenure.root))
     on_time = gap_.first;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const Neighbour& neighbour = neighbours_[port];
@@ -72,6 +72,7 @@ std::optional<PlantTime> Clock::limit_after_gap(LocalTime now) const {
 }
 
 ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
+  if (neighbours_[port].is_remote() && !gates_nothing()) return ClockStamp::Gate(ClockStamp::void_);
   if ((asker_.watched() >> port & 1) == 0 || gates_nothing()) return {};
   return checked(now, neighbours_[port], gate_from(now, neighbours_[port]));
 }

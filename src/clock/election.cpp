@@ -14,16 +14,12 @@ Estimate<PlantTime> raw_oscillator(LocalTime now) { return {now, PlantTime{now.t
 
 Election::Election(const Plant& plant, ProcessId self, const Ranking& ranking, const Assumptions& assumed)
     : ranking_(ranking),
-      self_(self),
-      processes_(plant.processes.size()),
+      self_(ranking.number_of(self)),
       timeout_(1s + assumed.root_timeout()),
       priority_(plant.processes[self].clock.priority),
-      leader_{.process = self, .priority = priority_} {}
+      leader_{.process = self_, .priority = priority_} {}
 
-void Election::take_edition(const Plant& plant, const Assumptions& assumed) {
-  processes_ = plant.processes.size();
-  timeout_ = 1s + assumed.root_timeout();
-}
+void Election::take_edition(const Assumptions& assumed) { timeout_ = 1s + assumed.root_timeout(); }
 
 void Election::set_rank(std::uint8_t priority, bool insist) {
   if (insist_ && !insist) own_time_.reset();
@@ -34,12 +30,12 @@ void Election::set_rank(std::uint8_t priority, bool insist) {
 void Election::on_founded(LocalTime now) { own_time_ = raw_oscillator(now); }
 
 bool Election::beats(const Bid& a, const Bid& b) const {
-  return std::tuple(!a.on_host, a.priority, ranking_.as_root(a.process)) <
-         std::tuple(!b.on_host, b.priority, ranking_.as_root(b.process));
+  return std::tuple(!a.on_host, a.priority, ranking_.as_leader(a.process)) <
+         std::tuple(!b.on_host, b.priority, ranking_.as_leader(b.process));
 }
 
 void Election::hear(const Bid& bid, BaseTime now) {
-  if (bid.process == self_ || bid.process >= processes_ || !fresh(bid, now)) return;
+  if (bid.process == self_ || !ranking_.is_known(bid.process) || !fresh(bid, now)) return;
   if (bid.process == leader_.process ? bid.at > leader_.at : beats(bid, leader_) || !fresh(leader_, now)) {
     leader_ = bid;
   }

@@ -12,7 +12,7 @@ class Election {
  public:
   Election(const Plant& plant, ProcessId self, const Ranking& ranking, const Assumptions& assumed);
 
-  void take_edition(const Plant& plant, const Assumptions& assumed);
+  void take_edition(const Assumptions& assumed);
   void set_rank(std::uint8_t priority, bool insist);
 
   // Plant time began as this clock's own, so it has no need to insist.
@@ -34,8 +34,7 @@ class Election {
   void steer(LocalTime now, const Timescale& timescale);
 
   const Ranking& ranking_;
-  ProcessId self_;
-  std::size_t processes_;
+  std::uint32_t self_;  // its number, as bids give it
   Nanos timeout_;
   std::uint8_t priority_;
   bool insist_ = false;

@@ -41,7 +41,6 @@ double doubt_from(const Estimate<BaseTime>& own, const Estimate<BaseTime>& other
 Follower::Follower(const Plant& plant, ProcessId self, const Assumptions& assumed, Io& io)
     : self_(self),
       router_(plant.processes[self].role == Role::router),
-      processes_(plant.processes.size()),
       assumed_(assumed),
       io_(io),
       ranking_(plant),
@@ -49,9 +48,8 @@ Follower::Follower(const Plant& plant, ProcessId self, const Assumptions& assume
       host_(plant.processes[self].clock.host, io) {}
 
 void Follower::take_edition(const Plant& plant) {
-  processes_ = plant.processes.size();
   ranking_ = Ranking(plant);
-  election_.take_edition(plant, assumed_);
+  election_.take_edition(assumed_);
 }
 
 void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, LocalTime confirmed,
@@ -132,7 +130,7 @@ void Follower::gather(LocalTime now, std::span<const Neighbour> neighbours) {
   offers_.clear();
   for (PortId port = 0; port < neighbours.size(); ++port) {
     const Advert* advert = neighbours[port].advert(now);
-    if (advert == nullptr || advert->timescale.tenure.root >= processes_) continue;
+    if (advert == nullptr || !ranking_.is_known(advert->timescale.tenure.root)) continue;
     const bool direct =
         neighbours[port].is_router() || (advert->timescale.tenure.of_hosts() && advert->hops == 0);
     if (!direct && stands_down(now)) continue;
@@ -286,8 +284,8 @@ void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighb
     waiting_.reset();
     // Stamps bridge one change of tenure at a time, so each tenure but the first is left to spread.
     const Nanos settle = timescale_.tenure.began == timescale_.tenure.founded ? 0s : 2s;
-    const bool more_central =
-        !timescale_.tenure.of_hosts() && ranking_.reach(self_) < ranking_.reach(timescale_.tenure.root);
+    const bool more_central = !timescale_.tenure.of_hosts() &&
+                              ranking_.reach(self_) < ranking_.reach_of_root(timescale_.tenure.root);
     const bool guessing = guesses(flywheel_.line().error - timescale_.error_of_length);
     if (more_central && !guessing && now - joined_ >= settle + by_rank) begin_tenure(now, -1);
     return;
@@ -328,7 +326,7 @@ void Follower::begin_tenure(LocalTime now, std::int32_t generations) {
   constexpr std::uint32_t kTenures = kHostTenure;
   tenure.previous = tenure.id;
   tenure.id = static_cast<std::uint16_t>((tenure.id + 1 + io_.random() % (kTenures - 1)) % kTenures);
-  tenure.root = self_;
+  tenure.root = ranking_.number_of(self_);
   tenure.began = timescale_.base.value;
   tenure.generation = static_cast<std::int32_t>(
       std::clamp(std::int64_t{tenure.generation} + generations, -kMaxGeneration, kMaxGeneration));

@@ -45,7 +45,7 @@ class Follower {
 
   bool has_time() const { return has_time_; }
   bool trusted() const { return trusted_; }
-  bool is_root() const { return trusted_ && timescale_.tenure.root == self_ && rooted_; }
+  bool is_root() const { return trusted_ && timescale_.tenure.root == ranking_.number_of(self_) && rooted_; }
   bool on_host() const { return on_host_; }
   const HostWatch& host() const { return host_; }
   std::uint64_t host_refusals() const { return host_refusals_; }
@@ -118,7 +118,6 @@ class Follower {
 
   ProcessId self_;
   bool router_;
-  std::size_t processes_;
   const Assumptions& assumed_;
   Io& io_;
   Ranking ranking_;

@@ -12,10 +12,11 @@ bool Follower::watch_host(LocalTime now) {
 
 // Of two hosts that disagree, the one that the plant already follows wins, or else the better ranked.
 bool Follower::host_is_refuted(const Estimate<BaseTime>& host, LocalTime now) const {
+  const std::uint32_t own = ranking_.number_of(self_);
   return std::ranges::any_of(offers_, [&](const Offer& offer) {
     const Timescale& other = offer.timescale;
-    if (!other.tenure.of_hosts() || other.tenure.root == self_ || !live(other, now)) return false;
-    if (on_host_ && ranking_.as_founder(self_) < ranking_.as_founder(other.tenure.root)) return false;
+    if (!other.tenure.of_hosts() || other.tenure.root == own || !live(other, now)) return false;
+    if (on_host_ && ranking_.as_host(own) < ranking_.as_host(other.tenure.root)) return false;
     return to_double(abs(other.base.value - host.value)) > host.error + other.base.error + other.doubt;
   });
 }
@@ -34,8 +35,9 @@ void Follower::keep_host_time(const Estimate<BaseTime>& host, LocalTime confirme
   const BaseTime vouched = host.value_at(confirmed);
   const BaseTime beat =
       on_host_ && vouched - timescale_.beat < kBeatPeriod * 3 / 4 ? timescale_.beat : vouched;
-  timescale_ = {
-      .tenure = {.id = kHostTenure, .previous = kHostTenure, .root = self_}, .beat = beat, .base = host};
+  timescale_ = {.tenure = {.id = kHostTenure, .previous = kHostTenure, .root = ranking_.number_of(self_)},
+                .beat = beat,
+                .base = host};
   has_time_ = trusted_ = on_host_ = true;
   rooted_ = false;
   parent_.reset();

@@ -96,7 +96,8 @@ void Neighbour::take_edition(const Plant& plant) {
   planes_ = link.media ? link.planes : PlaneSet{false, false};
   near_ = worst_delay(link.a_to_b) + worst_delay(link.b_to_a) < kSlotMargin;
   spread_ = stated_spread(link);
-  needs_testimony_ = plant.processes[peer_].role != Role::registry;
+  needs_testimony_ = plant.processes[peer_].role != Role::registry && !plant.processes[peer_].remote;
+  remote_ = plant.processes[peer_].remote;
   peer_duty_ = duty_of(plant.processes[peer_]);
 }
 

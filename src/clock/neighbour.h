@@ -96,6 +96,7 @@ class Neighbour {
   bool is_source() const { return peer_duty_ == Duty::source; }
   ProcessId peer() const { return peer_; }
   bool is_router() const { return peer_duty_ == Duty::router; }
+  bool is_remote() const { return remote_; }  // across a tie line
   const LinkFilter& link() const { return link_; }
   const StepDetector& step_detector() const { return step_detector_; }
   void on_comparison(LocalTime now, bool accord) { step_detector_.on_comparison(now, accord); }
@@ -193,6 +194,7 @@ class Neighbour {
   bool promptly_ = true;
   bool closed_ = false;
   bool needs_testimony_ = false;
+  bool remote_ = false;
   bool followed_up_ = false;
   bool peer_watches_ = false;
 

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "plant/cheapest.h"
+#include "plant/region.h"
 
 namespace fabric::clock {
 namespace {
@@ -18,6 +19,7 @@ std::vector<std::uint32_t> hops_from(const Plant& plant, ProcessId start) {
   for (std::size_t next = 0; next < queue.size(); ++next) {
     for (const Port& port : plant.processes[queue[next]].ports) {
       if (hops[port.peer] != kUnreached || plant.links[port.link].removed) continue;
+      if (plant.processes[port.peer].remote) continue;
       hops[port.peer] = hops[queue[next]] + 1;
       queue.push_back(port.peer);
     }
@@ -40,7 +42,8 @@ std::vector<std::uint32_t> places(std::size_t count, Key key) {
 std::vector<int> media_hops(const Plant& plant, ProcessId origin, Plane plane) {
   const auto step = [&](ProcessId at, const Port& port, int so_far) -> std::optional<int> {
     const Link& link = plant.links[port.link];
-    const bool forwards = at == origin || plant.processes[at].role == Role::router;
+    const bool forwards =
+        (at == origin || plant.processes[at].role == Role::router) && !plant.processes[port.peer].remote;
     return forwards && link.media && !link.removed && link.planes.has(plane) ? std::optional(so_far + 1)
                                                                              : std::nullopt;
   };
@@ -50,10 +53,12 @@ std::vector<int> media_hops(const Plant& plant, ProcessId origin, Plane plane) {
 }
 
 Ranking::Ranking(const Plant& plant)
-    : nearest_(plant.processes.size(), kUnreached), reach_(plant.processes.size()) {
+    : first_number_(plant.region ? process_number(plant, 0) : 0),
+      nearest_(plant.processes.size(), kUnreached),
+      reach_(plant.processes.size()) {
   const auto& processes = plant.processes;
   for (ProcessId source = 0; source < processes.size(); ++source) {
-    if (processes[source].flows.empty()) continue;
+    if (processes[source].flows.empty() || processes[source].remote) continue;
     const std::vector<std::uint32_t> hops = hops_from(plant, source);
     for (ProcessId id = 0; id < processes.size(); ++id) {
       reach_[id] = std::max(reach_[id], hops[id]);
@@ -62,12 +67,13 @@ Ranking::Ranking(const Plant& plant)
   }
   for (ProcessId id = 0; id < processes.size(); ++id) {
     if (processes[id].role != Role::router) reach_[id] += kUnreached;
+    if (processes[id].remote) reach_[id] = 3 * kUnreached;
   }
   if (!reach_.empty()) radius_ = std::ranges::min(reach_);
   const auto priority = [&](ProcessId id) { return processes[id].clock.priority; };
   as_root_ = places(processes.size(), [&](ProcessId id) { return std::tuple(reach_[id], priority(id)); });
   as_founder_ = places(processes.size(), [&](ProcessId id) {
-    return std::tuple(!processes[id].clock.host, priority(id), reach_[id]);
+    return std::tuple(processes[id].remote, !processes[id].clock.host, priority(id), reach_[id]);
   });
 }
 

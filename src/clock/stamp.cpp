@@ -164,6 +164,16 @@ Nanos ClockStamp::budget(Nanos tolerance, bool by_arrival) {
       {kBudget * kBoundUnit, tolerance - clock::kUndetectableStep, by_arrival ? kArrivalBudget : 0ns});
 }
 
+bool has_only_hosted_sources(const Plant& plant) {
+  return std::ranges::all_of(plant.processes,
+                             [](const Process& each) { return each.flows.empty() || each.clock.host; });
+}
+
+bool are_confirmable(const Plant& plant, ProcessId a, ProcessId b) {
+  return a == b || !(plant.processes[a].remote || plant.processes[b].remote) ||
+         has_only_hosted_sources(plant);
+}
+
 bool has_clocks_too_wide(const Plant& plant, std::span<const FlowId> route, Nanos tolerance,
                          const std::function<Nanos(ProcessId)>& bound_of) {
   for (std::size_t level = 0; level < route.size(); ++level) {

@@ -138,6 +138,11 @@ struct ClockStamp {
   }
 };
 
+bool has_only_hosted_sources(const Plant& plant);
+
+// No testimony crosses a tie line, so what comes over one confirms nothing, unless host clocks need none.
+bool are_confirmable(const Plant& plant, ProcessId a, ProcessId b);
+
 // Whether some two of a route's nodes would have bounds that sum to more than two clocks may.
 bool has_clocks_too_wide(const Plant& plant, std::span<const FlowId> route, Nanos tolerance,
                          const std::function<Nanos(ProcessId)>& bound_of);

@@ -58,6 +58,7 @@ void KernelFlows::steer() {
 // routers disagree about a path.
 PortMask KernelFlows::ports_open_to(PortId from, PortMask ports) const {
   if ((offer_.in & port_bit(from)) == 0 || !trunks_.kinship().is_kin(from)) return 0;
+  if (trunks_.ties().has(from)) return 0;  // its labels must be changed
   PortMask open = 0;
   for (ports &= offer_.out & ~port_bit(from); ports != 0; ports &= ports - 1) {
     const PortId port = std::countr_zero(ports);

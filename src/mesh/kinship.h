@@ -41,6 +41,14 @@ class Kinship {
     return kin;
   }
 
+  // For a neighbour in another region, whose editions are its own.
+  bool hear_across_tie(PortId port, const wire::TrunkMessage& message, bool agrees) {
+    const bool kin = agrees && message.protocol() == wire::kProtocol;
+    (kin ? kin_ : strangers_) |= port_bit(port);
+    (kin ? strangers_ : kin_) &= ~port_bit(port);
+    return kin;
+  }
+
   // A neighbour is neither until it has spoken.
   bool is_kin(PortId port) const { return (kin_ & port_bit(port)) != 0; }
   bool is_stranger(PortId port) const { return (strangers_ & port_bit(port)) != 0; }

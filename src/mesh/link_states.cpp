@@ -126,6 +126,7 @@ LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks&
       paths_(paths),
       trunks_(trunks),
       states_(plant.processes.size()),
+      remote_count_(std::ranges::count(plant.processes, true, &Process::remote)),
       polled_(now),
       briefings_(epoch_ns(now)) {
   add_ports(now + kStartGrace);
@@ -249,6 +250,7 @@ void LinkStates::on_hello(LocalTime now, PortId port, const wire::Hello& hello) 
   Neighbour& neighbour = neighbours_[port];
   neighbour.hears_us = hello.hears_you();
   if (hello.unsettled()) neighbour.asked_for_hellos = now;
+  if (trunks_.ties().has(port)) return void(neighbour.returning = false);  // its map is of another region
   if (!same_map(hello.digest(), digest_)) neighbour.troubled = now;
   // Across a long link two maps need never be the same while other links come back, so a briefing will do.
   const bool briefed = neighbour.first_briefing != 0 && hello.briefed() >= neighbour.first_briefing &&
@@ -369,7 +371,7 @@ void LinkStates::set_measurements(const LinkMeter& meter) {
   adopt(self_, own, kAllPorts);
 }
 
-Nanos LinkStates::strain_pause() const { return kStrainPause * std::ssize(states_); }
+Nanos LinkStates::strain_pause() const { return kStrainPause * (std::ssize(states_) - remote_count_); }
 
 void LinkStates::tell_paths_of_strains() {
   std::vector<Strain> strains(states_.size());
@@ -454,6 +456,7 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
 void LinkStates::tell(PortId port, std::span<const ProcessId> origins, std::uint64_t briefing) {
   constexpr std::size_t kStateBytes = 60;  // at most, without its links' figures
   constexpr std::size_t kFigureBytes = 3;  // at most, over a way's six
+  if (trunks_.ties().has(port)) return;
   std::size_t used = 0;
   const auto send = [&] {
     message_.set_briefing(briefing);

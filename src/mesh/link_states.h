@@ -116,6 +116,7 @@ class LinkStates {
   Trunks& trunks_;
   std::vector<Neighbour> neighbours_;
   std::vector<State> states_;
+  std::ptrdiff_t remote_count_;  // of those: other regions', which say nothing here
   LocalTime polled_;
   std::uint64_t briefings_;  // from the time, so that no earlier run's is taken for one of them
   std::map<ProcessId, PortMask> untold_;

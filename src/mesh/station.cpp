@@ -47,7 +47,8 @@ void Station::set_pace(const Plant& plant) {
   sends_ = process.role == Role::router || !process.flows.empty();
   routers_ = 0;
   for (PortId id = 0; id < process.ports.size(); ++id) {
-    if (plant.processes[process.ports[id].peer].role == Role::router) routers_ |= port_bit(id);
+    const Process& peer = plant.processes[process.ports[id].peer];
+    if (peer.role == Role::router && !peer.remote) routers_ |= port_bit(id);
   }
   const bool replica = process.role == Role::registry;
   busy_rest_ =
@@ -102,11 +103,14 @@ void Station::await_kin(LocalTime now, PortId port, Datagrams datagrams) {
 bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
   if (link_states_.closed(port)) return true;
   if (!message_.ParseFromArray(body.data(), static_cast<int>(body.size()))) return false;
-  if (!trunks_.kinship().hear(port, message_)) {
+  TieLines& ties = trunks_.ties();
+  if (ties.has(port) ? !trunks_.kinship().hear_across_tie(port, message_, ties.hear(port, message_))
+                     : !trunks_.kinship().hear(port, message_)) {
     ++from_other_plant_;
     link_states_.heard_stranger(now, port);
     return true;
   }
+  if (ties.has(port)) ties.translate(port, message_, forwarder_.joined_by(port));
   if (message_.has_hello()) {
     link_states_.on_hello(now, port, message_.hello());
     slots_.on_hello(now, port, message_.hello());

@@ -51,6 +51,8 @@ class Station : public Machine {
     if (!is_kin(port)) [[unlikely]] {
       return await_kin(now, port, datagrams);
     }
+    if (trunks_.ties().has(port)) [[unlikely]]
+      trunks_.ties().relabel(port, datagrams);
     link_states_.heard(now, port);
     TrafficMeter::Tally& tally = meter_.tally(port);
     tally.bytes += datagrams.bytes.size();

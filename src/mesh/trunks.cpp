@@ -13,7 +13,7 @@ TrunkQueue::TrunkQueue(Io& io, BigRuns& big, const BigRuns::Way& way)
 
 // Sequence numbers start from the time, which outruns any count that an earlier run reached.
 Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
-    : io_(io), big_(io), kinship_(plant.edition), sequence_(epoch_ns(now)) {
+    : io_(io), big_(io), kinship_(plant.edition), ties_(plant, self), sequence_(epoch_ns(now)) {
   take_edition(plant, self);
 }
 
@@ -30,12 +30,14 @@ void Trunks::take_edition(const Plant& plant, ProcessId self) {
 
 std::size_t Trunks::control_room(PortId port) const {
   constexpr std::size_t kFixedFields = 96;
-  return datagram_bytes_[port] - wire::kControlSpare - kFixedFields - Kinship::kBytes;
+  return datagram_bytes_[port] - wire::kControlSpare - kFixedFields - Kinship::kBytes -
+         (ties_.has(port) ? TieLines::kBytes : 0);
 }
 
 void Trunks::send(PortId port, Lane lane, wire::TrunkMessage& message) {
   message.set_sequence(++sequence_);
   kinship_.sign(port, message);
+  if (ties_.has(port)) ties_.sign(port, message);
   control_.resize(wire::kKindBytes + message.ByteSizeLong());
   control_[0] = static_cast<std::uint8_t>(wire::TrunkKind::control);
   message.SerializeWithCachedSizesToArray(&control_[wire::kKindBytes]);

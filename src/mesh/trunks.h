@@ -8,6 +8,7 @@
 #include "mesh/run_packer.h"
 #include "mesh/spans.h"
 #include "mesh/streams.h"
+#include "mesh/tie_lines.h"
 
 namespace fabric {
 
@@ -64,6 +65,8 @@ class Trunks {
 
   Kinship& kinship() { return kinship_; }
   const Kinship& kinship() const { return kinship_; }
+  TieLines& ties() { return ties_; }
+  const TieLines& ties() const { return ties_; }
 
   // Numbers and signs the message, sends it, and clears it for reuse.
   void send(PortId port, Lane lane, wire::TrunkMessage& message);
@@ -79,6 +82,7 @@ class Trunks {
   Io& io_;
   BigRuns big_;
   Kinship kinship_;
+  TieLines ties_;
   std::vector<TrunkQueue> live_;
   std::vector<TrunkQueue> backlog_;
   std::vector<std::size_t> datagram_bytes_;

@@ -228,6 +228,7 @@ void compare_processes(const Plant& running, const Plant& next, std::vector<std:
 
 std::shared_ptr<Plant> next_edition(const Plant& running, std::uint64_t first_catalog, const PlantText& text,
                                     PlantTime now, const AskedOffsets& asked) {
+  if (running.region) throw PlantError("a plant with regions cannot yet be changed while it runs");
   Numberer numberer(running);
   Plant file = parse_plant(text, running.edition.seed,
                            {running.name, std::bind_front(&Numberer::number_topology, &numberer)});

@@ -24,6 +24,7 @@ struct PlantText {
   std::string file_name;
   std::string toml;
   std::map<std::string, std::string> files;
+  std::string region = {};  // the one that is read, of a file that names some
 
   bool operator==(const PlantText&) const = default;
 };

@@ -110,7 +110,14 @@ std::vector<Fields::Bindings> Fields::combinations() const {
   return all;
 }
 
+Fields Fields::with_entries(const Entries& entries) const {
+  Fields fields = *this;
+  fields.entries_ = &entries;
+  return fields;
+}
+
 std::vector<Fields> Fields::entries(std::string_view kind, std::string_view defaults) const {
+  if (entries_ != nullptr && entries_->contains(kind)) return entries_->find(kind)->second;
   std::vector<Fields> all;
   if (!has(kind)) return all;
   const toml::array* array = find(kind)->as_array();
@@ -132,6 +139,7 @@ std::vector<Fields> Fields::entries(std::string_view kind, std::string_view defa
 Fields Fields::child(std::string_view key) const {
   Fields fields = *this;
   fields.layers_.clear();
+  fields.entries_ = nullptr;
   if (has(key)) fields.place_ = find(key);
   return fields;
 }
@@ -210,6 +218,14 @@ std::vector<std::string> Fields::names(std::string_view key) const {
     if (bytes > kMaxExpandedBytes) fail(key, kExpandsTooFar);
     if (all.size() > kMaxFlows) fail(key, fmt::format("it gives more than {} names", kMaxFlows));
   }
+  return all;
+}
+
+std::vector<std::string> Fields::patterns(std::string_view key) const {
+  const toml::array* array = require(key).as_array();
+  if (!array) return {text(key)};
+  std::vector<std::string> all;
+  for (const toml::node& node : *array) all.push_back(text_of(node));
   return all;
 }
 

@@ -26,6 +26,10 @@ class Fields {
   // Every [[kind]] entry, once for each combination of its `each` lists, over [defaults.`defaults`].
   std::vector<Fields> entries(std::string_view kind, std::string_view defaults) const;
 
+  // The same file, with these in place of its entries of their kinds. They must outlive it.
+  using Entries = std::map<std::string, std::vector<Fields>, std::less<>>;
+  Fields with_entries(const Entries& entries) const;
+
   // The tables under a key.
   Fields table(std::string_view key) const;
 
@@ -41,7 +45,8 @@ class Fields {
   // A reader with no fallback requires its key.
   std::string text(std::string_view key) const;
   std::string text(std::string_view key, std::string_view fallback) const;
-  std::vector<std::string> names(std::string_view key) const;  // a pattern, or an array of them
+  std::vector<std::string> names(std::string_view key) const;     // a pattern, or an array of them
+  std::vector<std::string> patterns(std::string_view key) const;  // the same, not expanded
   bool flag(std::string_view key, bool fallback) const;
   double number(std::string_view key, double low, double high, std::optional<double> fallback = {}) const;
   std::uint32_t integer(std::string_view key, std::uint32_t low, std::uint32_t high,
@@ -89,6 +94,7 @@ class Fields {
   const toml::node* place_;
   std::vector<const toml::table*> layers_;
   Bindings bindings_;
+  const Entries* entries_ = nullptr;
 };
 
 }  // namespace fabric::plant_file

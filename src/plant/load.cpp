@@ -5,10 +5,12 @@
 #include <bit>
 #include <boost/url/parse.hpp>
 #include <fstream>
+#include <unordered_set>
 
 #include "plant/coded.h"
 #include "plant/key_depth.h"
 #include "plant/link_offsets.h"
+#include "plant/read_ties.h"
 #include "plant/sections.h"
 #include "plant/text.h"
 #include "plant/timetable.h"
@@ -20,7 +22,7 @@ namespace {
 constexpr std::uintmax_t kMaxFileBytes = 64 << 20;
 constexpr std::string_view kSections[] = {"lists",  "formats", "defaults", "registry",    "router",
                                           "node",   "link",    "source",   "destination", "audience",
-                                          "panels", "tally",   "gateway"};
+                                          "panels", "tally",   "gateway",  "region"};
 
 toml::table parse_toml(std::string_view text, std::string_view file_name) {
   plant_file::check_key_depth(text, file_name);
@@ -68,6 +70,15 @@ std::string decoded(std::string_view bytes, const std::filesystem::path& file) {
   return *std::move(text);
 }
 
+std::string read_plant_file(const std::filesystem::path& file) {
+  const std::string bytes = read_text_file(file);
+  if (mixes_encodings(bytes)) {
+    throw PlantError(fmt::format(
+        "{}: only part of it is UTF-8, so its names could be misread; save it all as UTF-8", file.string()));
+  }
+  return decoded(bytes, file);
+}
+
 Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, std::uint64_t seed,
             const Inheritance& inherited, std::set<std::string>* binary = nullptr) {
   using namespace plant_file;
@@ -95,7 +106,8 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
                    "audience",
                    "panels",
                    "tally",
-                   "gateway"});
+                   "gateway",
+                   "region"});
   root.table("defaults").allow_only({"process", "link", "source", "destination"});
 
   const std::string stem = std::filesystem::path(text.file_name).stem();
@@ -125,23 +137,35 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
       plant.edition.objections.push_back(
           fmt::format(R"(nmos_registries: "{}" must be only a host and a port)", url));
   }
+  plant.tick = root.has("tick") ? root.duration("tick", 100us, kLongestBeat, 0ns) : choose_tick(plant);
+
+  std::optional<Division> division;
+  if (root.has("region")) division.emplace(root);
+  if (!division && !text.region.empty()) root.fail("region", "the file names none");
+  const std::uint16_t region = division ? division->number_of(text.region) : 0;
+  const Fields own = division ? division->root_of(region) : root;
+  const std::uint64_t own_seed = division ? seed_of_region(seed, region) : seed;
+  const Plant blank = plant;
   const auto with_topology = [&](const TopologyIds& ids) {
-    Plant with = plant;
-    read_processes(root, {seed, ids.processes}, with);
-    read_links(root, {~seed, ids.links}, with);
+    Plant with = blank;
+    read_processes(own, {own_seed, ids.processes}, with);
+    read_links(own, {~own_seed, ids.links}, with);
     return with;
   };
   plant = inherited.read_topology ? inherited.read_topology(with_topology) : with_topology({});
   std::map<std::string, std::string> as_saved = text.files;
-  const std::vector<std::size_t> counts = read_endpoints(root, {folder, text.files, as_saved, binary}, plant);
-  read_first_routes(root, counts, seed, plant);
+  const Attachments attached{folder, text.files, as_saved, binary};
+  const std::vector<std::size_t> counts = read_endpoints(own, attached, plant);
+  // Before the imports, so that a region's own media keeps its timetable whatever it is tied to.
+  set_slot_phases(plant, division ? borders_of(*division, region, plant) : std::vector<ProcessId>());
+  if (division) read_ties(*division, region, blank, seed, attached, plant);
+  read_first_routes(own, counts, own_seed, plant);
   read_panels(root, plant);
   for (const GatewaySpec& gateway : read_gateways(root, plant)) plant.gateways.push_back(gateway.place());
-  plant.tick = root.has("tick") ? root.duration("tick", 100us, kLongestBeat, 0ns) : choose_tick(plant);
-  set_slot_phases(plant);
   start_auto_offsets(plant);
 
   std::uint64_t digest = add_to_digest(0, table);
+  if (division) digest = add_to_digest(digest, text.region);
   std::uint64_t verbatim = digest;
   for (const auto& [name, content] : text.files) {
     digest = add_to_digest(digest, with_plain_lines(content));
@@ -192,13 +216,55 @@ Plant parse_plant(const PlantText& text, std::uint64_t seed, const Inheritance& 
   return parse(text, std::nullopt, seed, inherited);
 }
 
-Plant load_plant(const std::filesystem::path& file, std::uint64_t seed, const std::string& name) {
-  const std::string bytes = read_text_file(file);
-  if (mixes_encodings(bytes)) {
-    throw PlantError(fmt::format(
-        "{}: only part of it is UTF-8, so its names could be misread; save it all as UTF-8", file.string()));
+Plant load_plant(const std::filesystem::path& file, std::uint64_t seed, const std::string& name,
+                 const std::string& region) {
+  return parse({file.string(), read_plant_file(file), {}, region}, file.parent_path(), seed, {name});
+}
+
+bool names_regions(const std::filesystem::path& file) try {
+  // A pipe can be read only once.
+  return is_regular_file(file) && parse_toml(read_plant_file(file), file.string()).contains("region");
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+void for_each_region(const std::filesystem::path& file, std::uint64_t seed,
+                     const std::function<void(Plant)>& use) {
+  if (!names_regions(file)) return use(load_plant(file, seed));
+  const toml::table table = parse_toml(read_plant_file(file), file.string());
+  const std::vector<RegionAddress> regions = plant_file::Division(plant_file::Fields(table)).addresses();
+  std::unordered_set<std::string> sources;
+  std::unordered_set<std::string> destinations;
+  const auto claim = [&](std::unordered_set<std::string>& taken, std::string_view kind,
+                         const std::string& name) {
+    if (!taken.insert(name).second)
+      throw PlantError(fmt::format(R"({}: two regions have a {} called "{}")", file.string(), kind, name));
+  };
+  for (const RegionAddress& region : regions) {
+    Plant plant = load_plant(file, seed, {}, region.name);
+    for (const Source& source : plant.sources) {
+      if (!plant.processes[source.node].remote) claim(sources, "source", source.name);
+    }
+    for (const Destination& destination : plant.destinations)
+      claim(destinations, "destination", destination.name);
+    use(std::move(plant));
   }
-  return parse({file.string(), decoded(bytes, file)}, file.parent_path(), seed, {name});
+}
+
+Outline outline_of_region(const PlantText& text, const std::string& region) {
+  using namespace plant_file;
+  const toml::table table = parse_toml(text.toml, text.file_name);
+  const Division division{Fields(table)};
+  const Fields own = division.root_of(division.number_of(region));
+  Plant plant;
+  read_processes(own, {}, plant);
+  const auto all_of = [&](std::string_view kind) {
+    std::vector<Hosted> all;
+    for (const Fields& entry : own.entries(kind, kind))
+      std::ranges::move(read_hosted(entry, plant), std::back_inserter(all));
+    return all;
+  };
+  return {plant.processes, all_of("source"), all_of("destination")};
 }
 
 // It is opened once and read to its end, since another process may be putting a new file in its place.

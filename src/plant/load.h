@@ -18,8 +18,32 @@ struct PlantError : std::runtime_error {
 // `seed` draws the values that the file gives as limits, such as each clock's drift.
 Plant parse_plant(std::string_view toml, std::string_view file_name = "plant", std::uint64_t seed = 0);
 
-// A plant whose file gives no name is called `name`, or else after the file.
-Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0, const std::string& name = {});
+// A plant whose file gives no name is called `name`, or else after the file. A file that names regions is
+// read for one of them: see region.h.
+Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0, const std::string& name = {},
+                 const std::string& region = {});
+
+// False too for a file that cannot be read, which is for load_plant to complain of.
+bool names_regions(const std::filesystem::path& file);
+
+// Gives each region's plant in turn, or else the whole plant. It also finds the mistakes that no one region
+// can see.
+void for_each_region(const std::filesystem::path& file, std::uint64_t seed,
+                     const std::function<void(Plant)>& use);
+
+// A source or destination.
+struct Hosted {
+  std::string name;
+  ProcessId node = 0;
+};
+
+// What can be said of a region that does not answer.
+struct Outline {
+  std::vector<Process> processes;
+  std::vector<Hosted> sources;
+  std::vector<Hosted> destinations;
+};
+Outline outline_of_region(const PlantText& text, const std::string& region);
 
 // By position in the file: the ids that values are drawn by. If empty, they are the positions themselves.
 struct TopologyIds {

@@ -37,8 +37,10 @@ void Paths::take_edition(const Plant& plant) {
   measured_.leans.resize(plant.processes.size());
   for (FlowId id = origins_.size(); id < plant.flows.size(); ++id)
     origins_.push_back({plant.flows[id].node, !plant.flows[id].via.empty()});
-  for (const Process& process : std::span(plant.processes).subspan(forwards_.size()))
+  for (const Process& process : std::span(plant.processes).subspan(forwards_.size())) {
     forwards_.push_back(process.role == Role::router);
+    remote_.push_back(process.remote);
+  }
   toward_.assign(plant.processes.size() * 2, {});
   via_hops_.clear();
   ++version_;
@@ -156,7 +158,7 @@ Paths::Hops Paths::search(ProcessId origin, Plane plane, const std::vector<Proce
   for (std::size_t next = 0; next < queue.size(); ++next) {
     const ProcessId at = queue[next];
     for (const Port& port : plant_->processes[at].ports) {
-      if (!usable(port.link, plane) || hops[port.peer] != kUnreachable) continue;
+      if (!usable(port.link, plane) || hops[port.peer] != kUnreachable || !may_pass(at, port.peer)) continue;
       if (std::ranges::find(avoided, port.peer) != avoided.end()) continue;
       hops[port.peer] = hops[at] + 1;
       if (forwards_[port.peer]) queue.push_back(port.peer);
@@ -178,7 +180,8 @@ const Paths::Hops& Paths::hops_to(ProcessId node, Plane plane) const { return to
 
 bool Paths::leads_closer(ProcessId at, const Port& port, Plane plane, const Hops& hops) const {
   const int distance = hops[port.peer];
-  return distance + 1 == hops[at] && usable(port.link, plane) && (distance == 0 || forwards_[port.peer]);
+  return distance + 1 == hops[at] && usable(port.link, plane) && (distance == 0 || forwards_[port.peer]) &&
+         may_pass(port.peer, at);
 }
 
 std::vector<std::optional<Nanos>> Paths::slowest_from(ProcessId node, Plane plane,

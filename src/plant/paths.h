@@ -95,6 +95,9 @@ class Paths {
   // The inlets that a join passes on its way from `at` to the flow's node. Empty where upstream() is none.
   std::vector<Port> path(ProcessId at, FlowId flow, Plane plane) const;
 
+  // No flow leaves this region by a tie line and comes back, nor passes through it to a third.
+  bool may_pass(ProcessId from, ProcessId to) const { return remote_[to] <= remote_[from]; }
+
   // Every process's distance from `node`. Valid until a link changes.
   const Hops& hops_to(ProcessId node, Plane plane) const;
 
@@ -130,6 +133,7 @@ class Paths {
   std::vector<bool> up_;
   std::vector<PlaneSet> usable_;        // by link
   std::vector<std::uint8_t> forwards_;  // by process
+  std::vector<std::uint8_t> remote_;    // likewise
   Measurements measured_;
   std::vector<Strain> strains_;
   std::vector<ProcessId> crowded_;

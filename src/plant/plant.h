@@ -135,6 +135,11 @@ struct Process {
   std::uint16_t first_port = 0;  // if the file states it: see runtime/layout.h
   std::uint8_t ring_layout = 1;  // of a node: see media/ring_layout.h
   bool dials = false;            // its host reaches the rest of the plant only by links that it dials
+
+  // In a plant with regions: see region.h.
+  bool remote = false;  // it is another region's, and reports to no replica here
+  std::uint16_t region = 0;
+  ProcessId id_at_home = 0;
 };
 
 // Its source is in Plant::flow_sources, so that the flows of many sources can share one row.
@@ -259,6 +264,7 @@ struct GatewayPlace {
 };
 
 struct PanelSpec;
+struct Region;
 
 struct Plant {
   std::string name;
@@ -273,6 +279,7 @@ struct Plant {
   Nanos tick = 1ms;                                  // the length of a slot: see timetable.h
   std::shared_ptr<const PanelSpec> panels;           // null in a plant with neither panels nor tally
   std::vector<GatewayPlace> gateways;
+  std::shared_ptr<const Region> region;  // null in a plant that names none
 
   std::vector<Process> processes;
   std::vector<ProcessId> replicas;
@@ -307,10 +314,13 @@ inline std::shared_ptr<Plant> copy_of(const Plant& plant) {
   return copy;
 }
 
-// The ids of a table's rows that are not removed.
+// The ids of a table's rows that are not removed, nor another region's processes.
 std::vector<std::uint32_t> present(const auto& table) {
   std::vector<std::uint32_t> ids;
   for (std::uint32_t id = 0; id < table.size(); ++id) {
+    if constexpr (requires { table[id].remote; }) {
+      if (table[id].remote) continue;
+    }
     if (!table[id].removed) ids.push_back(id);
   }
   return ids;

@@ -45,10 +45,7 @@ class EndpointReader {
     taken.reserve(levels.size());
     for (const LevelSpec& level : levels)
       taken.push_back({level.name, level.format, level.edge, level.second_edge, level.black_frame});
-    const bool is_auto = entry.text("link_offset", "") == "auto";
-    const Nanos offset = is_auto
-                             ? Destination::kAutoOffset
-                             : entry.duration("link_offset", kShortestLinkOffset, kLongestLinkOffset, 40ms);
+    const Nanos offset = read_link_offset(entry);
     read_channel_maps(levels, taken);
     const Destination model{.label = entry.text("label", ""),
                             .rate = levels.front().format.rate,
@@ -251,6 +248,27 @@ class EndpointReader {
 };
 
 }  // namespace
+
+Nanos read_link_offset(const Fields& destination) {
+  if (destination.text("link_offset", "") == "auto") return Destination::kAutoOffset;
+  return destination.duration("link_offset", kShortestLinkOffset, kLongestLinkOffset, 40ms);
+}
+
+std::vector<Hosted> read_hosted(const Fields& entry, const Plant& plant) {
+  std::vector<std::string> names = entry.names("name");
+  const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant, Role::node);
+  std::vector<Hosted> hosted;
+  hosted.reserve(names.size());
+  for (std::size_t i = 0; i < names.size(); ++i)
+    hosted.push_back({std::move(names[i]), nodes[host_index(i, names.size(), nodes.size())]});
+  return hosted;
+}
+
+void read_sources(const Fields& root, const Attachments& attached, Plant& plant) {
+  EndpointReader reader(attached, plant);
+  for (const Fields& entry : root.entries("source", "source")) reader.add_sources(entry);
+  reader.finish();
+}
 
 std::vector<std::size_t> read_endpoints(const Fields& root, const Attachments& attached, Plant& plant) {
   EndpointReader reader(attached, plant);

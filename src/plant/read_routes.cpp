@@ -73,7 +73,7 @@ struct Audience {
 
 // Each source gets its share of the destinations to within one, so that only the cold ones go unwatched.
 Audience draw_audience(const Fields& entry, const Plant& plant, SeededDraws draws) {
-  entry.allow_only({"each", "destinations", "sources", "zipf", "cold", "crossing"});
+  entry.allow_only({"each", "region", "destinations", "sources", "zipf", "cold", "crossing"});
   Audience audience{read_ids(entry, "destinations", "destination", plant.destination_ids)};
   Ids ranking = read_ids(entry, "sources", "source", plant.source_ids);
   draws.shuffle(ranking);

@@ -66,15 +66,12 @@ std::optional<Interface> read_interface(const Fields& entry, std::string_view pl
 
 void add_processes(const Fields& entry, Role role, const Draws& draws, Plant& plant) {
   entry.allow_only(
-      {"each", "name", "site", "host", "address", "port", "red", "blue", "clock", "ring_layout"});
+      {"each", "name", "region", "site", "host", "address", "port", "red", "blue", "clock", "ring_layout"});
   for (const std::string& name : entry.names("name")) {
     const auto id = static_cast<ProcessId>(plant.processes.size());
     if (id == kMaxProcesses)
       entry.fail("name", fmt::format("a plant has {} processes at most", kMaxProcesses));
-    if (name.find_first_of(" /:") != std::string::npos || name.starts_with('.') || name.starts_with('-')) {
-      entry.fail("name",
-                 fmt::format("\"{}\" names a folder: use no space, / or :, and no . or - first", name));
-    }
+    check_folder_name(entry, name);
     add_name(entry, name, plant.process_ids);
     Process process{
         .name = name, .role = role, .site = entry.text("site", ""), .host = entry.text("host", "")};
@@ -175,13 +172,18 @@ void object_if_unfit_for_hosts(const Fields& entry, const Link& link, Plant& pla
   if (over_a_network && link.media && !entry.has("capacity")) object("states no `capacity`");
 }
 
-void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
+void allow_link_keys(const Fields& entry) {
   entry.allow_only({"each",   "a",        "b",           "mesh",          "count",     "plane",
                     "media",  "capacity", "mtu",         "max_asymmetry", "asymmetry", "ptp_aware",
                     "delay",  "jitter",   "loss",        "reorder",       "clump",     "latency",
                     "a_to_b", "b_to_a",   "hidden_delay"});
+  if (entry.has("mesh") && (entry.has("a") || entry.has("b")))
+    entry.fail("mesh", "give either mesh, or a and b");
+}
+
+void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
+  allow_link_keys(entry);
   const bool mesh = entry.has("mesh");
-  if (mesh && (entry.has("a") || entry.has("b"))) entry.fail("mesh", "give either mesh, or a and b");
   const std::vector<ProcessId> as = read_process_ids(entry, mesh ? "mesh" : "a", plant);
   const std::vector<ProcessId> bs = mesh ? as : read_process_ids(entry, "b", plant);
   for (std::size_t i = 0; i < as.size(); ++i) {
@@ -192,14 +194,28 @@ void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
         Link link = read_link(entry, plant, draws.of(plant.links.size()));
         link.a = as[i];
         link.b = bs[j];
-        connect(entry, link, plant);
-        object_if_unfit_for_hosts(entry, plant.links.back(), plant);
+        add_link(entry, link, plant);
       }
     }
   }
 }
 
 }  // namespace
+
+Link read_tie_line(const Fields& entry, const Plant& plant, SeededDraws draws) {
+  allow_link_keys(entry);
+  return read_link(entry, plant, draws);
+}
+
+void add_link(const Fields& entry, const Link& link, Plant& plant) {
+  connect(entry, link, plant);
+  object_if_unfit_for_hosts(entry, plant.links.back(), plant);
+}
+
+void check_folder_name(const Fields& entry, const std::string& name) {
+  if (name.find_first_of(" /:") != std::string::npos || name.starts_with('.') || name.starts_with('-'))
+    entry.fail("name", fmt::format("\"{}\" names a folder: use no space, / or :, and no . or - first", name));
+}
 
 void add_name(const Fields& entry, std::string name, NameIds& ids) {
   const bool control = std::ranges::any_of(name, [](unsigned char c) { return c < ' ' || c == 0x7F; });
@@ -236,6 +252,7 @@ std::string checked_address(const std::string& address) {
 void read_processes(const Fields& root, const Draws& draws, Plant& plant) {
   for (const Role role : {Role::registry, Role::router, Role::node}) {
     for (const Fields& entry : root.entries(kRoleNames[static_cast<std::size_t>(role)], "process")) {
+      if (entry.has("region") && !root.has("region")) entry.fail("region", "the file has no [[region]]");
       add_processes(entry, role, draws, plant);
     }
   }

@@ -62,6 +62,7 @@ Record with_text(const PlantText& text) {
   Record record;
   record.set_file_name(text.file_name);
   record.set_toml(text.toml);
+  record.set_region(text.region);
   for (const auto& [name, content] : text.files) {
     Record::File& file = *record.add_files();
     file.set_name(name);
@@ -191,7 +192,7 @@ std::string record_of(const Plant& plant) {
 std::shared_ptr<Plant> read_record(std::string_view bytes, std::uint64_t seed) {
   Record record;
   require(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && record.digests_size() > 0);
-  PlantText text{record.file_name(), record.toml()};
+  PlantText text{record.file_name(), record.toml(), {}, record.region()};
   for (const Record::File& file : record.files()) text.files[file.name()] = file.content();
 
   const auto with_ports = [offsets = read_port_offsets(record)](Plant file) {

@@ -39,6 +39,7 @@ void read_processes(const Fields& root, const Draws& draws, Plant& plant);
 void read_links(const Fields& root, const Draws& draws, Plant& plant);
 // The first returns the `counts` for the second: how many destinations each entry has.
 std::vector<std::size_t> read_endpoints(const Fields& root, const Attachments& attached, Plant& plant);
+void read_sources(const Fields& root, const Attachments& attached, Plant& plant);  // alone
 void read_first_routes(const Fields& root, std::span<const std::size_t> counts, std::uint64_t seed,
                        Plant& plant);
 void read_panels(const Fields& root, Plant& plant);
@@ -46,6 +47,11 @@ std::vector<GatewaySpec> read_gateways(const Fields& root, const Plant& plant);
 
 // Shared by the sections.
 void add_name(const Fields& entry, std::string name, NameIds& ids);
+void check_folder_name(const Fields& entry, const std::string& name);
+Link read_tie_line(const Fields& entry, const Plant& plant, SeededDraws draws);  // but for its ends
+void add_link(const Fields& entry, const Link& link, Plant& plant);
+std::vector<Hosted> read_hosted(const Fields& entry, const Plant& plant);
+Nanos read_link_offset(const Fields& destination);  // or kAutoOffset
 std::vector<ProcessId> read_process_ids(const Fields& entry, std::string_view key, const Plant& plant,
                                         std::optional<Role> role = {});
 std::vector<Network> read_networks(const Fields& table, std::string_view key);

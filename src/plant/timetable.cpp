@@ -64,7 +64,7 @@ struct Passing {
 };
 
 void add_passing(const Plant& plant, const Paths& paths, ProcessId source, Plane plane,
-                 std::vector<Passing>& all) {
+                 std::span<const ProcessId> borders, std::vector<Passing>& all) {
   const Paths::Hops& hops = paths.hops_to(source, plane);
   std::vector<ProcessId> order(hops.size());
   std::iota(order.begin(), order.end(), 0);
@@ -73,7 +73,8 @@ void add_passing(const Plant& plant, const Paths& paths, ProcessId source, Plane
   const auto flows = static_cast<double>(plant.processes[source].flows.size());
   for (const ProcessId at : order) {
     const Process& process = plant.processes[at];
-    const double weight = below[at] + flows * static_cast<double>(process.destinations.size());
+    const auto takers = process.destinations.size() + std::ranges::count(borders, at);
+    const double weight = below[at] + flows * static_cast<double>(takers);
     if (hops[at] == Paths::kUnreachable || at == source || weight == 0) continue;
     all[at].weight += weight;
     all[at].weighted_hops += weight * hops[at];
@@ -123,7 +124,7 @@ std::int64_t beats_per_slot(const Plant& plant) { return round_up(plant.tick, kL
 
 Nanos handling_time(const Plant& plant) { return std::min(kHandling, plant.tick / 2); }
 
-void set_slot_phases(Plant& plant) {
+void set_slot_phases(Plant& plant, std::span<const ProcessId> borders) {
   const Paths paths(plant);
   std::vector<Passing> passing(plant.processes.size());
   std::vector<ProcessId> routers;
@@ -132,7 +133,7 @@ void set_slot_phases(Plant& plant) {
     process.slot_phase = beat_period(plant);
     if (process.role == Role::router) routers.push_back(id);
     if (process.flows.empty()) continue;
-    for (const Plane plane : kPlanes) add_passing(plant, paths, id, plane, passing);
+    for (const Plane plane : kPlanes) add_passing(plant, paths, id, plane, borders, passing);
   }
   // Media that goes against this order waits for a later slot.
   std::ranges::stable_sort(routers, {}, [&](ProcessId id) { return passing[id].mean_hops(); });

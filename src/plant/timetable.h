@@ -44,7 +44,8 @@ Nanos handling_time(const Plant& plant);
 
 // Sets every Process::slot_phase. A source's is one beat, in which it has its clock confirmed. A router's
 // follows the latest of the neighbours that most of its media should come from.
-void set_slot_phases(Plant& plant);
+// Each of `borders`, where a tie line leaves, counts as a destination.
+void set_slot_phases(Plant& plant, std::span<const ProcessId> borders = {});
 
 // The slot in which the router at `port` has all that its neighbour sent in slot 0, or would have had.
 std::int64_t slots_behind(const Plant& plant, ProcessId self, const Port& port);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/wire/trunk.h"
+#include "plant/region.h"
 #include "plant/timetable.h"
 
 namespace fabric {
@@ -164,7 +165,7 @@ Nanos backlog_time(const Plant& plant) {
     offset = std::max(offset, destination.times().longest_from(plant.edition.made));
     if (destination.rate.num * slowest.den < slowest.num * destination.rate.den) slowest = destination.rate;
   }
-  return offset + 2 * frame_period(slowest);
+  return std::max(offset + 2 * frame_period(slowest), plant.region ? plant.region->backlog : 0ns);
 }
 
 // News of the link crosses the plant one way, and then a join and its answer go there and back.

@@ -160,6 +160,8 @@ struct Apply : PlantChange {
   }
 
   Exit run() const {
+    if (names_regions(file))
+      throw Failure(Exit::error, "a file with regions cannot yet be applied to a running plant");
     const PlantText text = load_plant(file).edition.text;
     return make({{"file_name", std::filesystem::path(file).filename().string()},
                  {"toml", text.toml},

@@ -9,6 +9,7 @@
 #include "plant/describe.h"
 #include "plant/load.h"
 #include "plant/offset_need.h"
+#include "plant/region.h"
 #include "registry/admission/check_plant.h"
 
 namespace fabric::cli {
@@ -80,21 +81,24 @@ void print_as_json(const Plant& plant, const std::vector<Finding>& findings) {
                       {"kind", kKinds[static_cast<int>(finding.kind)]},
                       {"message", finding.message}});
   }
-  print_json({{"name", plant.name},
-              {"processes", plant.processes.size()},
-              {"links", plant.links.size()},
-              {"sources", plant.sources.size()},
-              {"destinations", plant.destinations.size()},
-              {"link_offsets", advice_as_json(plant)},
-              {"findings", listed}});
+  boost::json::object report{{"name", plant.name},
+                             {"processes", present(plant.processes).size()},
+                             {"links", plant.links.size()},
+                             {"sources", plant.sources.size()},
+                             {"destinations", plant.destinations.size()},
+                             {"link_offsets", advice_as_json(plant)},
+                             {"findings", listed}};
+  if (plant.region) report["region"] = plant.region->name();
+  print_json(report);
 }
 
 void print_as_text(const Plant& plant, const std::vector<Finding>& findings) {
   for (const Finding& finding : findings)
     std::cout << severity(finding) << ": " << printable(finding.message) << '\n';
   print_advice(plant);
-  std::cout << printable(plant.name) << ": " << plant.processes.size() << " processes, "
-            << counted(plant.links.size(), "link") << ", " << counted(plant.sources.size(), "source") << ", "
+  std::cout << printable(plant.region ? plant.region->name() : plant.name) << ": "
+            << present(plant.processes).size() << " processes, " << counted(plant.links.size(), "link")
+            << ", " << counted(plant.sources.size(), "source") << ", "
             << counted(plant.destinations.size(), "destination") << "; "
             << counted(findings.size(), "finding") << '\n';
 }
@@ -107,14 +111,17 @@ struct Check {
   }
 
   Exit run() const {
-    const Plant plant = load_plant(file);
+    bool passes = true;
+    for_each_region(file, 0, [&](const Plant& plant) { passes &= check(plant); });
+    return passes ? Exit::ok : Exit::unhealthy;
+  }
+
+  bool check(const Plant& plant) const {
     runtime::PortLayout::check_stated(plant);
     const std::vector<Finding> findings = check_plant(plant);
     (json ? print_as_json : print_as_text)(plant, findings);
     const Severity failing = strict ? Severity::warning : Severity::error;
-    const bool passes =
-        std::ranges::all_of(findings, [&](const Finding& each) { return severity_of(each) < failing; });
-    return passes ? Exit::ok : Exit::unhealthy;
+    return std::ranges::all_of(findings, [&](const Finding& each) { return severity_of(each) < failing; });
   }
 
   std::string file;

@@ -54,6 +54,18 @@ json::object as_salvo(const json::array& destinations, const std::set<std::strin
   return {{"routes", std::move(routes)}};
 }
 
+// One salvo can put back only one region's routes.
+void keep_own_region(Replicas& replicas, json::array& destinations) {
+  const auto has_region = [](const json::value& row) { return row.as_object().contains("region"); };
+  if (std::ranges::none_of(destinations, has_region)) return;
+  const std::string own = text_of(replicas.read("/api/v1/plant").body, "region");
+  const auto is_anothers = [&](const json::value& row) {
+    return has_region(row) && text_of(row, "region") != own;
+  };
+  destinations.erase(std::remove_if(destinations.begin(), destinations.end(), is_anothers),
+                     destinations.end());
+}
+
 struct Export {
   void declare(CLI::App& app) {
     declare_options(app, selection);
@@ -62,9 +74,10 @@ struct Export {
 
   Exit run() const {
     Replicas replicas(client);
-    const auto [body, confirmed, asked] = replicas.read("/api/v1/destinations" + selection.query());
+    auto [body, confirmed, asked] = replicas.read("/api/v1/destinations" + selection.query());
     if (!confirmed)
       throw Failure(Exit::unreachable, "no replica has a quorum, so the current routes are not known");
+    keep_own_region(replicas, body.as_array());
     if (body.as_array().empty()) throw Failure(Exit::error, "no destination matches");
     if (const auto name = selection.lacking_from(body.as_array()))
       throw Failure(Exit::error, fmt::format("no destination matches \"{}\"", *name));

@@ -16,6 +16,7 @@
 #include "plant/units.h"
 #include "web/api/field.h"
 #include "web/api/json_text.h"
+#include "web/regions/courier.h"
 
 namespace fabric::cli {
 namespace {
@@ -133,6 +134,17 @@ std::vector<std::string> find_urls(const ClientOptions& options) {
 }
 
 // A token is never an argument, which every user of the machine could read.
+// Its replicas are then not all of one registry, so none may answer for its own region alone.
+bool lists_several_regions(const ClientOptions& options) {
+  const bool by_dir = options.urls.empty() && (!options.dir.empty() || std::getenv("FABRIC_URL") == nullptr);
+  const std::filesystem::path dir =
+      options.dir.empty() ? environment("FABRIC_DIR") : std::string(options.dir);
+  if (!by_dir || !exists(dir / "plant.json")) return false;
+  boost::json::error_code error;
+  return boost::json::parse(read_file(dir / "plant.json"), error)
+             .find_pointer("/processes/0/region", error) != nullptr;
+}
+
 http::Access find_access(const ClientOptions& options) {
   return {
       .authority_file = options.authority_file.empty() ? environment("FABRIC_CA") : options.authority_file,
@@ -153,6 +165,7 @@ boost::json::value unless_error(boost::json::value body, int status, Exit if_abs
 
 Replicas::Replicas(const ClientOptions& options)
     : given_(find_urls(options)),
+      every_region_(lists_several_regions(options)),
       timeout_(static_cast<std::int64_t>(options.timeout_s * 1000)),
       started_(options.started) {
   const http::Access access = find_access(options);
@@ -174,6 +187,7 @@ bool Replicas::have_changed(const ClientOptions& options) const try {
 Replicas::Awaited Replicas::begin(std::size_t replica, web::Request request, milliseconds timeout,
                                   http::OnBody on_body) {
   if (const std::string user = environment("USER"); !user.empty()) request.headers["from"] = user;
+  if (every_region_) request.headers[regions::kRegionHeader] = regions::kEveryRegion;
   auto awaited = std::make_shared<Awaited::element_type>();
   const auto done = [awaited, &problem = replicas_[replica].problem](http::Result result) {
     if (result.response) learn_time_zone(result.response->headers["fabric-time-zone"]);

@@ -107,6 +107,7 @@ class Replicas {
   std::string problems() const;
 
   std::vector<std::string> given_;
+  bool every_region_;
   boost::asio::io_context context_;
   std::vector<Replica> replicas_;
   std::size_t current_ = 0;

@@ -8,6 +8,8 @@
 #include "app/launch/succession.h"
 #include "app/launch/succession_messages.h"
 #include "app/launch/up.h"
+#include "app/launch/up_regions.h"
+#include "plant/load.h"
 
 namespace fabric::launch {
 namespace {
@@ -29,6 +31,7 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
   command.add_option("--dir", options.dir, "The folder for stored routes, rings and logs")->required();
   command.add_option("--base-port", options.base_port, "The first of the plant's ports")
       ->capture_default_str();
+  command.add_option("--region", options.region, "The region to run, of a plant that has several");
   command.add_option("--seed", options.seed, "Draws the simulated clock errors and link impairments");
   command.add_option("--credentials", options.credentials, "The folder made by `fabric credentials`");
   command.add_option("--join", options.join,
@@ -98,7 +101,10 @@ void add_up(CLI::App& app, int& exit_code) {
   command.add_flag("--restart", options->restart, "Start a process again if it dies");
   command.add_option("--host", options->host,
                      "Start only the processes that the plant file puts on this host");
-  command.callback([options, &exit_code] { exit_code = run_up(*options); });
+  command.callback([options, &exit_code] {
+    const bool all = options->plant.region.empty() && names_regions(options->plant.plant_file);
+    exit_code = all ? run_up_regions(*options) : run_up(*options);
+  });
 }
 
 void add_restart(CLI::App& app) {

@@ -57,6 +57,8 @@ std::string change_credentials(const Plant& plant, const CredentialsOptions& opt
 }
 
 void run_credentials(const CredentialsOptions& options) {
+  if (names_regions(options.plant_file))
+    throw std::invalid_argument("a plant with regions cannot have credentials yet");
   const Plant plant = load_plant(options.plant_file);
   const std::string folder = options.folder.string();
   const Herald herald(options.json);

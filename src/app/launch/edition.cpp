@@ -167,6 +167,9 @@ void inherit_ports(Plant& file, const std::string& kept, std::uint16_t base_port
 }
 
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
+  if (!options.region.empty() && !options.credentials.empty())
+    throw std::invalid_argument(
+        "a plant with regions cannot have credentials yet, so it runs on loopback only");
   const std::string kept = read_kept_edition(options.dir);
   if (!kept.empty() && digests_in(kept).empty()) {
     throw PlantError(
@@ -174,8 +177,8 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   }
   if (options.as_kept && !kept.empty()) return read_record(kept, options.seed);
 
-  auto file = std::make_shared<Plant>(
-      load_plant(options.plant_file, options.seed, kept.empty() ? "" : kept_name(options.dir)));
+  auto file = std::make_shared<Plant>(load_plant(options.plant_file, options.seed,
+                                                 kept.empty() ? "" : kept_name(options.dir), options.region));
   const std::array own{file->edition.digests.front(), file->edition.verbatim_digest};
   const auto includes_file = [&](const std::string& record) {
     const std::vector<std::uint64_t> digests = digests_in(record);
@@ -214,7 +217,8 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
 std::shared_ptr<Plant> edition_with_place(std::shared_ptr<Plant> plant, const PlantOptions& options,
                                           const std::function<bool(const Plant&)>& has_place) {
   if (has_place(*plant) || plant->edition.number() == 0) return plant;
-  if (!options.as_kept && !has_place(load_plant(options.plant_file, options.seed))) return plant;
+  if (!options.as_kept && !has_place(load_plant(options.plant_file, options.seed, {}, options.region)))
+    return plant;
   const sigset_t stop_signals = block_stop_signals();
   const Herald herald(options.json);
   Lookout lookout(*plant, options, credentials_for(*plant, {}, options.credentials));

@@ -88,7 +88,7 @@ void keep_missed_edition(const PlantOptions& options, const Plant& ran) try {
       keep_edition(options.dir, *read_record(sighting.record, options.seed));
     return sighting.confirmed || !sighting.record.empty();
   };
-  if (!answers(ran)) answers(load_plant(options.plant_file, options.seed));
+  if (!answers(ran)) answers(load_plant(options.plant_file, options.seed, {}, options.region));
 } catch (const std::exception&) {
   return;  // the file may be half written
 }

@@ -24,6 +24,7 @@
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
 #include "app/launch/occupants.h"
+#include "app/launch/region_transport.h"
 #include "app/launch/signals.h"
 #include "app/launch/succession.h"
 #include "app/launch/succession_messages.h"
@@ -273,7 +274,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
        .staged_file = staged_file(options.plant.dir, options.name),
        .round_trips = round_trip_disk(options.plant.dir, options.name, loop),
        .aired = aired_disk(options.plant.dir / "aired" / options.name,
-                           node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop)});
+                           node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop),
+       .other_regions = region_transport(plant, options.plant.base_port, worker.context())});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
     node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));

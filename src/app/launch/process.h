@@ -30,6 +30,8 @@ struct PlantOptions {
   // only on veth, lost most packets at 56 flows, and trebled muting on a host that stalls. Turn it on for a
   // steady host whose routers are short of CPU for big pictures. See journal/kernel-forwarding.md.
   bool kernel_forwarding = false;
+
+  std::string region = {};  // of a file that names some
 };
 
 struct ProcessOptions {

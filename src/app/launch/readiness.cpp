@@ -7,21 +7,25 @@
 #include <set>
 
 #include "app/launch/timing.h"
+#include "web/regions/courier.h"
 
 namespace fabric::launch {
 namespace {
 
 namespace json = boost::json;
 
-json::value fetch_json(http::BlockingClient& client, const std::string& target) {
-  const http::Result result = client.send({.method = "GET", .target = target}, 3s);
+json::value fetch_json(http::BlockingClient& client, const std::string& target, web::Headers headers = {}) {
+  const http::Result result =
+      client.send({.method = "GET", .target = target, .headers = std::move(headers)}, 3s);
   if (!result.response) throw std::runtime_error(result.error);
   if (result.response->status != 200) throw std::runtime_error(result.response->body);
   return json::parse(result.response->body);
 }
 
-json::array fetch_list(http::BlockingClient& client, const std::string& target) {
-  return std::move(fetch_json(client, target).as_array());
+json::array fetch_list(const Plant& plant, http::BlockingClient& client, const std::string& target) {
+  web::Headers headers;
+  if (plant.region) headers[regions::kRegionHeader] = plant.region->name();
+  return std::move(fetch_json(client, target, std::move(headers)).as_array());
 }
 
 std::string_view text(const json::value& item, std::string_view key) { return item.at(key).as_string(); }
@@ -37,11 +41,13 @@ bool leads(const json::value& process) {
   return leader != nullptr && *leader == true;
 }
 
+// Or another region's, which need not have started.
 bool is_foreign(const Plant& plant, const json::value& source) {
   const auto id = plant.source_ids.find(source.is_string() ? source.get_string().c_str() : "");
-  return id != plant.source_ids.end() &&
-         std::ranges::any_of(plant.sources[id->second].flows,
-                             [&](FlowId flow) { return plant.flows[flow].input || plant.flows[flow].spare; });
+  return id != plant.source_ids.end() && std::ranges::any_of(plant.sources[id->second].flows, [&](FlowId id) {
+           const Flow& flow = plant.flows[id];
+           return flow.input || flow.spare || plant.processes[flow.node].remote;
+         });
 }
 
 bool awaits_foreign(const Plant& plant, const json::value& destination) {
@@ -77,12 +83,13 @@ Readiness readiness_of(const Plant& plant, const json::array& unsettled, const R
 Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access,
                         const Readiness& before) try {
   http::BlockingClient client(replica_url, access);
-  const json::array processes = fetch_list(client, "/api/v1/nodes");
+  const json::array processes = fetch_list(plant, client, "/api/v1/nodes");
   for (const json::value& process : processes) {
     if (text(process, "status") != "alive") return {Readiness::starting, state_of(process)};
   }
   if (std::ranges::none_of(processes, leads)) return {Readiness::starting, "no replica leads"};
-  return readiness_of(plant, fetch_list(client, "/api/v1/destinations?status=pending,marked,stale"), before);
+  return readiness_of(plant, fetch_list(plant, client, "/api/v1/destinations?status=pending,marked,stale"),
+                      before);
 } catch (const std::exception& error) {
   return {Readiness::starting, fmt::format("{}: {}", replica_url, error.what())};
 }

@@ -60,6 +60,7 @@ std::vector<std::string> argv_of(const fs::path& program, const Process& process
   add("--dir", options.dir.string());
   add("--base-port", options.base_port);
   add("--seed", options.seed);
+  if (!options.region.empty()) add("--region", options.region);
   add("--started", options.started_ns);
   if (!options.credentials.empty()) add("--credentials", options.credentials.string());
   if (options.as_run_days && process.role == Role::registry) add("--as-run-days", *options.as_run_days);
@@ -77,13 +78,6 @@ std::vector<ProcessId> processes_on(const Plant& plant, const std::string& host)
     if (host.empty() || plant.processes[id].host == host) ids.push_back(id);
   }
   return ids;
-}
-
-void write_whole(const fs::path& file, const json::value& contents) {
-  const fs::path draft = fs::path(file).concat(".new");
-  std::ofstream stream(draft);
-  runtime::checked(stream << contents << std::endl ? 0 : -1, "cannot write " + draft.string());
-  fs::rename(draft, file);
 }
 
 class Supervisor {
@@ -117,7 +111,8 @@ class Supervisor {
     if (options_.new_plant) note_not_new(options_.dir);
     estimate_ = estimate(*plant_, !options_.no_shared_memory);
     check_buffers();
-    cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
+    // Other regions may share the host, and would choose the same CPUs.
+    if (!plant_->region) cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
     spare_cpus_ = left_over(cpus_, runtime::allowed_cpus());
     free_cpu_ = cpu_to_leave_free(*plant_, here_, runtime::allowed_cpus());
     check_room();
@@ -175,8 +170,8 @@ class Supervisor {
     const std::string console = url_of(plant_->replicas[0]) + '/';
     herald_.news(
         "playing",
-        fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}", plant_->name,
-                    listing_.size(), logs, console),
+        fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}",
+                    options_.region.empty() ? plant_->name : options_.region, listing_.size(), logs, console),
         {{"name", plant_->name}, {"processes", listing_.size()}, {"logs", logs}, {"console", console}});
   }
 
@@ -510,6 +505,13 @@ bool start_playing(Supervisor& supervisor, const UpNote& note) try {
 }
 
 }  // namespace
+
+void write_whole(const fs::path& file, const json::value& contents) {
+  const fs::path draft = fs::path(file).concat(".new");
+  std::ofstream stream(draft);
+  runtime::checked(stream << contents << std::endl ? 0 : -1, "cannot write " + draft.string());
+  fs::rename(draft, file);
+}
 
 int run_up(UpOptions options) {
   // Now, for the link names no file once a later release has taken its place.

@@ -1,6 +1,8 @@
 // Starts and stops all the processes of a plant.
 #pragma once
 
+#include <boost/json/fwd.hpp>
+
 #include "app/launch/process.h"
 
 namespace fabric::launch {
@@ -17,5 +19,8 @@ struct UpOptions {
 //   fabric ROLE PLANT.toml --name NAME --dir DIR --base-port N --seed N --started NS --as-kept
 // and then the options that apply to it. plant.json has each one's whole command line.
 int run_up(UpOptions options);
+
+void write_whole(const std::filesystem::path& file,
+                 const boost::json::value& contents);  // never seen in part
 
 }  // namespace fabric::launch

@@ -1,1 +1,1 @@
-fabric_library(roles fabric_node fabric_agent fabric_registry fabric_signal fabric_edge fabric_api fabric_nmos_registry fabric_nmos_node fabric_editions)
+fabric_library(roles fabric_node fabric_agent fabric_registry fabric_signal fabric_edge fabric_api fabric_nmos_registry fabric_nmos_node fabric_editions fabric_regions)

@@ -17,6 +17,7 @@
 #include "web/nmos_node/node.h"
 #include "web/nmos_node/settings_api.h"
 #include "web/nmos_registry/apis.h"
+#include "web/regions/whole_plant.h"
 
 namespace fabric {
 namespace {
@@ -69,6 +70,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
       [self, &io, &replica,
        editor = editions::Editor{replica.registry().wake(now), *role.editions, *notice, options.hooks},
        threads = options.web_context != nullptr, url_of = options.url_of, in_background = worker->poster(),
+       other_regions = options.other_regions,
        relay = api::Relay{options.web_context, options.as_admin}](const Plant& edition) {
         api::ProcessView view = view_of(edition, self, io, replica);
         view.threads = threads;
@@ -81,7 +83,8 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
               nmos_node::add_settings_api(router, front);
               api::add_measure_route(router, view, replica.clock(), relay);
             });
-        return api::make_handler(std::move(routes), edition);
+        web::Handler own = api::make_handler(std::move(routes), edition);
+        return edition.region ? regions::for_whole_plant(edition, other_regions, std::move(own)) : own;
       };
   role.web = nmos::mount([&registrar = replica.registrar()] { return nmos::registry_routes(registrar); },
                          plant, per_edition(*role.editions, options.web_context, make));

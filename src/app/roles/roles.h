@@ -11,6 +11,7 @@
 #include "web/editions/editions.h"
 #include "web/http/client.h"
 #include "web/nmos_node/staged_file.h"
+#include "web/regions/courier.h"
 
 namespace fabric {
 
@@ -36,7 +37,8 @@ struct RoleOptions {
   editions::Hooks hooks;
   nmos_node::StagedFile staged_file;
   clock::RoundTripDisk round_trips;
-  AiredDisk aired;  // of a node
+  AiredDisk aired;                        // of a node
+  regions::Transport other_regions = {};  // of a replica, in a plant with regions
 };
 
 struct RunningRole {

@@ -155,7 +155,7 @@ Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::si
 // Dijkstra's search, backward from this process. Only routers that run carry a message onward.
 void FaultInjector::find_control_paths(TrueTime now) {
   const auto carries = [&](ProcessId process) {
-    return plant_->processes[process].role == Role::router &&
+    return plant_->processes[process].role == Role::router && !plant_->processes[process].remote &&
            std::ranges::none_of(faults_, [&](const Held& held) {
              return held.fault.kind == FaultKind::down && held.fault.active(now) &&
                     held.fault.aims_at(process);

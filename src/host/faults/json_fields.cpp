@@ -8,6 +8,7 @@
 #include <span>
 
 #include "plant/names.h"
+#include "plant/region.h"
 
 namespace fabric {
 namespace {
@@ -18,9 +19,11 @@ constexpr double kLongestNanos = 1e15;  // 11 days
   throw std::invalid_argument(fmt::format("\"{}\" must be {}", key, wanted));
 }
 
-bool matches(const Process& process, const std::string& name) {
+bool matches(const Plant& plant, ProcessId id, const std::string& name) {
+  const Process& process = plant.processes[id];
   return name == process.name || name == "site:" + process.site ||
-         name == "role:" + std::string(name_of(process.role));
+         name == "role:" + std::string(name_of(process.role)) ||
+         (plant.region && name == "region:" + region_of(plant, id));
 }
 
 }  // namespace
@@ -92,8 +95,8 @@ std::vector<ProcessId> JsonFields::processes(std::string_view key, const Plant& 
   std::vector<ProcessId> ids;
   for (const auto& name : names(key)) {
     const std::size_t before = ids.size();
-    for (const ProcessId id : present(plant.processes)) {
-      if (matches(plant.processes[id], name)) ids.push_back(id);
+    for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+      if (!plant.processes[id].removed && matches(plant, id, name)) ids.push_back(id);
     }
     if (ids.size() == before) throw std::invalid_argument(unknown_name("process", name, plant.process_ids));
   }

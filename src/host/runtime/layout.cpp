@@ -116,7 +116,19 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port, bool only_st
     port_count_ = std::max<std::size_t>(port_count_, offset + lots_.back().size());
     return base_port + offset;
   };
+  // A region has a block of its own, and begins it with each process's first set, so that other regions can
+  // tell where that is.
+  if (plant.region) {
+    port_count_ = plant.region->all[plant.region->number].first_port;
+    for (ProcessId id = 0; id < sets_.size(); ++id) {
+      const Process& process = plant.processes[id];
+      sets_[id] = {process.remote ? port_in_region(plant.region->all[process.region], process.id_at_home,
+                                                   process.first_port, base_port)
+                                  : deal(id, 0)};
+    }
+  }
   const auto give = [&](ProcessId process, std::size_t sets) {
+    if (plant.processes[process].remote) return;
     while (sets_[process].size() < sets) sets_[process].push_back(deal(process, sets_[process].size()));
   };
   // Only replicas use theirs. But a removed process has no role, and the ports after its own must stay put.
@@ -124,7 +136,7 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port, bool only_st
   if (spec != nullptr && (spec->swp08_port || spec->videohub_port || spec->tally_port))
     panel_pairs_.resize(sets_.size());
   const auto give_pair = [&](ProcessId process) {
-    if (!panel_pairs_.empty() && panel_pairs_[process] == 0)
+    if (!panel_pairs_.empty() && panel_pairs_[process] == 0 && !plant.processes[process].remote)
       panel_pairs_[process] = deal(process, Lot::kPair);
   };
   std::map<std::pair<ProcessId, ProcessId>, std::size_t> links_between;
@@ -148,6 +160,12 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port, bool only_st
     give(id, 1);
     give_pair(id);
   }
+  if (plant.region && port_count_ > plant.region->end_port()) {
+    throw std::invalid_argument(
+        fmt::format("the region \"{}\" needs `ports = {}` at least", plant.region->name(),
+                    port_count_ - plant.region->all[plant.region->number].first_port));
+  }
+  if (plant.region) port_count_ = plant.region->port_count;
   if (base_port == 0 || base_port + port_count_ > 65'536) {
     throw std::invalid_argument(fmt::format("the plant needs {} ports, so its base port must be from 1 to {}",
                                             port_count(), 65'536 - static_cast<int>(port_count())));
@@ -155,9 +173,15 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port, bool only_st
   if (std::ranges::any_of(plant.processes, &Process::first_port)) move_stated_blocks(plant, only_stated);
 }
 
+std::uint32_t port_in_region(const RegionAddress& region, ProcessId id_at_home, std::uint16_t stated,
+                             std::uint16_t base_port) {
+  return stated != 0 ? stated : base_port + region.first_port + id_at_home * kChannels;
+}
+
 std::vector<std::uint32_t> PortLayout::inherit(const Plant& former, const Plant& file,
                                                std::uint16_t base_port) {
   assert(file.edition.number() == 0 && file.edition.port_offsets.empty());
+  if (former.region || file.region) return {};  // other regions could not know of it
   std::map<std::pair<std::string_view, std::size_t>, std::uint32_t> had;
   for (const PortLayout was(former, 1, true); const Lot& lot : was.lots_)
     had[{former.processes[lot.process].name, lot.set}] = lot.offset;

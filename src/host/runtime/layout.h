@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "host/faults/injector.h"
-#include "plant/plant.h"
+#include "plant/region.h"
 
 namespace fabric::runtime {
 
@@ -73,6 +73,10 @@ class PortLayout {
   std::size_t port_count_ = 0;
   std::vector<std::size_t> link_sets_;
 };
+
+// The first port of a process of any region, which is that of its web server.
+std::uint32_t port_in_region(const RegionAddress& region, ProcessId id_at_home, std::uint16_t stated,
+                             std::uint16_t base_port);
 
 // The port that a node's plain RTP leaves from. A receiver takes a known SSRC from a new port for a collision
 // (RFC 3550, 8.2), so it is the same at every start. It is among those that the kernel hands out, so it needs

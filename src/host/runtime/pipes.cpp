@@ -7,6 +7,7 @@
 
 #include "host/runtime/true_clock.h"
 #include "plant/networks.h"
+#include "plant/region.h"
 
 namespace fabric::runtime {
 namespace {
@@ -25,7 +26,7 @@ std::string time_namespace() {
 }  // namespace
 
 bool may_be_piped(const Plant& plant, const Link& link) {
-  if (link.removed) return false;
+  if (link.removed || is_tie_line(plant, link)) return false;  // a pipe is named by ids
   const Process& a = plant.processes[link.a];
   const Process& b = plant.processes[link.b];
   return a.host == b.host && interface_on(a, link).address == interface_on(b, link).address;

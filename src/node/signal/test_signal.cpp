@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "node/signal/timecode.h"
+#include "plant/region.h"
 
 namespace fabric {
 namespace {
@@ -68,7 +69,8 @@ void write_block(std::uint32_t identity, std::int64_t position, TrueTime capture
 std::uint32_t identity_of(const Plant& plant, FlowId flow) {
   const SourceId source = plant.flow_sources[flow];
   const auto& flows = plant.sources[source].flows;
-  return source << 8 | static_cast<std::uint32_t>(std::ranges::find(flows, flow) - flows.begin());
+  return source_number(plant, source) << 8 |
+         static_cast<std::uint32_t>(std::ranges::find(flows, flow) - flows.begin());
 }
 
 }  // namespace

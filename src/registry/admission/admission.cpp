@@ -10,6 +10,7 @@
 #include "plant/describe.h"
 #include "plant/eased.h"
 #include "plant/figure_step.h"
+#include "plant/region.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
 
@@ -223,6 +224,8 @@ Admitted Admission::check(DestinationId id, const Route& route) {
     result.unreachable = true;
     result.refusal =
         fmt::format("no path carries {} to \"{}\"", describe_flow(plant_, cut_off), destination.name);
+    if (const ProcessId origin = plant_.flows[cut_off].node; plant_.processes[origin].remote)
+      result.refusal += fmt::format(": the region \"{}\" is out of reach", region_of(plant_, origin));
   } else if (result.refusal.empty() && full_way_) {
     result.slow = true;
     result.refusal =

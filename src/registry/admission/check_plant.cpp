@@ -69,12 +69,12 @@ class Checker {
     for (std::vector<ProcessId> open{plant_.replicas[0]}; !open.empty();) {
       const ProcessId at = open.back();
       open.pop_back();
-      if (reached[at]) continue;
+      if (reached[at] || plant_.processes[at].remote) continue;
       reached[at] = true;
       if (at != plant_.replicas[0] && plant_.processes[at].role != Role::router) continue;
       for (const Port& port : plant_.processes[at].ports) open.push_back(port.peer);
     }
-    for (ProcessId id = 0; id < reached.size(); ++id) {
+    for (const ProcessId id : present(plant_.processes)) {
       if (reached[id] || !fresh(Kind::cut_off, id)) continue;
       findings_.push_back(
           {Kind::cut_off, fmt::format("no links lead from \"{}\" to \"{}\"; only routers pass messages on",

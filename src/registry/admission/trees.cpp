@@ -7,6 +7,7 @@
 
 #include "plant/growth.h"
 #include "plant/readiness.h"
+#include "plant/region.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
 
@@ -50,6 +51,7 @@ void FlowTrees::take_edition() {
 void FlowTrees::grow() {
   const Plant& plant = plant_;
   up_.resize(plant.links.size(), true);
+  if (loads_.empty() && plant.region) loads_ = plant.region->lent;
   loads_.resize(plant.links.size() * 2);
   for (const Link& link : std::span(plant.links).subspan(ways_.size() / 2)) {
     for (const ProcessId from : {link.a, link.b}) {

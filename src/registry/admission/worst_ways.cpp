@@ -16,7 +16,7 @@ WorstWays::WorstWays(const Plant& plant, const Paths& paths)
     std::vector<Inlet>& inlets = inlets_.emplace_back();
     for (const Port& stated : plant.processes[id].ports) {
       const Link& link = plant.links[stated.link];
-      if (!link.media || !paths.carries_media(stated.link)) continue;
+      if (!link.media || !paths.carries_media(stated.link) || !paths.may_pass(stated.peer, id)) continue;
       const Port port = paths.inlet(id, stated);
       inlets.push_back({port.peer, link.planes, in_us(worst_delay(inbound(plant, port)) + hop_time(plant)),
                         in_us(round_trip(plant, {&port, 1}))});

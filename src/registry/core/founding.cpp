@@ -10,7 +10,7 @@ std::set<std::string> hosts_awaited(const Context& context, const std::function<
   // A log has its first entry only once they have answered, unless a restore began it.
   if (context.state.revision() > 0 && context.log->epoch() == 0) return {};
   std::set<std::string> awaited;
-  for (const Process& process : plant.processes) awaited.insert(process.host);
+  for (const ProcessId id : present(plant.processes)) awaited.insert(plant.processes[id].host);
   for (const ProcessId id : present(plant.processes)) {
     if (id == context.self || context.evidence.of(id).proved != SteadyTime{})
       awaited.erase(plant.processes[id].host);

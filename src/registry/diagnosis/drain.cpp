@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "plant/region.h"
 #include "registry/diagnosis/doubts.h"
 #include "registry/diagnosis/laggards.h"
 
@@ -20,6 +21,16 @@ std::string lost_third_party_take(const Plant& plant, const std::vector<bool>& l
     }
   }
   return {};
+}
+
+// Their takes are in no log here.
+std::string serves_other_regions(const Plant& plant, ProcessId process) {
+  const auto is_lent = [&](const Port& port) {
+    const std::size_t way = 2 * std::size_t{port.link};
+    return way < plant.region->lent.size() && plant.region->lent[way] + plant.region->lent[way + 1] > 0;
+  };
+  if (!plant.region || std::ranges::none_of(plant.processes[process].ports, is_lent)) return {};
+  return "other regions may be taking sources by way of it, and this one cannot tell what they would lose";
 }
 
 Harm judge_stop(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
@@ -47,6 +58,7 @@ Harm judge_stop(const Plant& plant, const StatusSnapshot& status, std::span<cons
                            admit_by_both(std::bind_front(&Remainder::admit, after), by_laggards), *mended,
                            admit_by_both(std::bind_front(&Remainder::admit, mended), by_laggards));
   if (harm.objection.empty()) harm.objection = drain_touches_unadopted(status, process);
+  if (harm.objection.empty()) harm.objection = serves_other_regions(plant, process);
   harm.judge_third_parties = std::bind_front(lost_third_party_take, std::cref(plant), std::move(lost));
   return harm;
 }

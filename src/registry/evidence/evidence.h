@@ -86,10 +86,11 @@ class Evidence {
   const TakeReports& takes() const { return takes_; }
 
   // Silence means something only while this replica was there to listen, and was not the one cut off.
+  // Another region's processes never report here.
   void note_deafness() { listening_since_ = clock_.now(); }
   Nanos listening_for() const { return clock_.now() - listening_since_; }
   bool silent_for(ProcessId process, Nanos time) const {
-    return age(process) > time && listening_for() > time;
+    return age(process) > time && listening_for() > time && !plant_.processes[process].remote;
   }
 
   const std::vector<LatestReport>& all() const { return testimony_; }

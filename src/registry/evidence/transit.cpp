@@ -35,6 +35,7 @@ const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
   using Delays = std::pair<Nanos, Nanos>;  // the least, which decides the way, and the worst
   const auto step = [&](ProcessId at, const Port& port, Delays so_far) -> std::optional<Delays> {
     if (!paths_.link_up(port.link) || (at != replica && plant_.processes[at].role != Role::router)) return {};
+    if (plant_.processes[port.peer].remote) return {};
     const Port measured = paths_.measured(port);
     return Delays{so_far.first + least_outbound(plant_, measured),
                   so_far.second + worst_delay(outbound(plant_, measured))};

@@ -64,6 +64,7 @@ std::optional<Plant> other_plant_in(const boost::json::object& backup, const Pla
   PlantText text{"the backup's plant file", std::string(file["toml"].text())};
   for (const auto& [name, content] : file["files"].object())
     text.files[name] = Field(content, "plant_file.files").text();
+  text.region = running.edition.text.region;
   if (text.toml == running.edition.text.toml) return std::nullopt;
   try {
     return parse_plant(text, 0, {.name = running.name});

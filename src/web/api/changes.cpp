@@ -76,7 +76,7 @@ std::string Changes::advance(const StatusSnapshot& status) {
     if (!plant.sources[id].removed) write_source(json, names, id, status);
   });
   text += advance_rows("nodes", nodes_, plant.processes.size(), [&](JsonText& json, ProcessId id) {
-    if (!plant.processes[id].removed) write_process(json, plant, id, status);
+    if (!plant.processes[id].removed && !plant.processes[id].remote) write_process(json, plant, id, status);
   });
   text += advance_salvos(status);
   observations_ = status.contents().observations;

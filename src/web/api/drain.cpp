@@ -1,6 +1,7 @@
 #include "registry/diagnosis/drain.h"
 
 #include "plant/names.h"
+#include "plant/region.h"
 #include "registry/planning/context.h"
 #include "web/api/front.h"
 #include "web/api/known.h"
@@ -22,7 +23,10 @@ struct DrainCase {
 };
 
 ProcessId process_in(const Call& call, const Plant& plant) {
-  return process_named(plant, call.arguments.at("name"));
+  const ProcessId process = process_named(plant, call.arguments.at("name"));
+  if (plant.processes[process].remote)
+    throw BadRequest("it is in the region " + quote(region_of(plant, process)) + ", so ask that", 404);
+  return process;
 }
 
 void with_case(const Front& front, ProcessId process, const web::Reply& reply,

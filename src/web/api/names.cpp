@@ -5,6 +5,7 @@
 #include "base/io/bytes.h"
 #include "plant/channel_map.h"
 #include "plant/names.h"
+#include "plant/region.h"
 #include "plant/text.h"
 #include "web/api/json_text.h"
 #include "web/api/router.h"
@@ -17,6 +18,7 @@ std::string fixed_fields(const Endpoint& endpoint, const Plant& plant) {
   const Process& node = plant.processes[endpoint.node];
   std::string fields = fmt::format(R"("name":{},"node":{},"site":{})", quote(endpoint.name), quote(node.name),
                                    quote(node.site));
+  if (plant.region) fields += ",\"region\":" + quote(region_of(plant, endpoint.node));
   if (!endpoint.label.empty() && endpoint.label != endpoint.name)
     fields += ",\"label\":" + quote(endpoint.label);
   return fields;
@@ -144,7 +146,8 @@ void TextsById::prefetch_all() const {
 
 Names::Names(const Plant& plant, const NameIds& destinations, std::string_view kind)
     : plant_(plant),
-      sources_("source", plant.source_ids),
+      sources_(plant.region ? "source, or one that this region does not import," : "source",
+               plant.source_ids),
       destinations_(kind, destinations),
       quoted_destinations_(plant.destinations.size(),
                            [&plant](DestinationId id) { return quote(plant.destinations[id].name); }),

@@ -72,6 +72,16 @@ std::vector<Endpoint> Router::endpoints() const {
   return endpoints;
 }
 
+bool Router::takes(const web::Request& request) const {
+  const auto url = boost::urls::parse_origin_form(request.target);
+  if (!url) return false;
+  Segments path(url->segments().begin(), url->segments().end());
+  std::erase(path, "");
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.endpoint.method == request.method && matches(entry.segments, path);
+  });
+}
+
 void Router::operator()(web::Request request, const web::Reply& reply) const {
   try {
     dispatch(std::move(request), reply);

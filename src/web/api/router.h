@@ -57,6 +57,7 @@ class Router {
   void operator()(web::Request request, const web::Reply& reply) const;
 
   std::vector<Endpoint> endpoints() const;
+  bool takes(const web::Request& request) const;  // by its method and path
 
  private:
   struct Entry {

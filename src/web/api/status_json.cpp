@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/time/utc.h"
+#include "plant/region.h"
 #include "web/api/json_text.h"
 #include "web/api/link_rows.h"
 #include "web/api/offsets_json.h"
@@ -187,6 +188,7 @@ void write_process(JsonText& json, const Plant& plant, ProcessId id, const Statu
   const ProcessStatus row = status.process(id);
   json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
   json.key("site").text(process.site).key("status").plain(kProcessWords[row.alive ? 0 : 1]);
+  if (plant.region) json.key("region").text(plant.region->name());
   if (process.role == Role::registry) json.key("leader").flag(row.leader);
   if (!row.version.empty()) json.key("version").text(row.version);
   if (row.strain != Strain::none) json.key("strain").plain(name_of(row.strain));
@@ -243,6 +245,11 @@ StatusView plant_view(const Call&, const Names& names) {
         .key("destinations")
         .number(plant.destination_ids.size());
     json.key("edition").number(plant.edition.number());
+    if (plant.region) {
+      json.key("region").text(plant.region->name()).key("regions").open('[');
+      for (const RegionAddress& region : plant.region->all) json.text(region.name);
+      json.close(']');
+    }
     return finish(json.close('}'), status);
   };
 }
@@ -301,6 +308,7 @@ StatusView sources_view(const Call& call, const Names& names) {
     json.open('[');
     for (const SourceId id : filter.sources(names)) {
       const Source& source = plant.sources[id];
+      if (plant.processes[source.node].remote) continue;  // its own region lists it
       const std::string_view presence = word(status.source(id));
       if (!filter.keeps(source.name, plant.processes[source.node], presence)) continue;
       write_source(json, names, id, status);

@@ -27,7 +27,9 @@ const std::shared_ptr<Peers::Peer>& Peers::peer(ProcessId process) {
 void Peers::ask(Questions questions, std::chrono::milliseconds timeout, std::function<void(Answers)> done) {
   const auto gathering = std::make_shared<Gathering>(Gathering{Answers(questions.size()), std::move(done)});
   for (std::size_t i = 0; i < questions.size(); ++i) {
-    if (site_.plant.processes[questions[i].first].removed) continue;
+    // Another region's would answer by its own ids.
+    if (const Process& process = site_.plant.processes[questions[i].first]; process.removed || process.remote)
+      continue;
     const std::shared_ptr<Peer>& kept = peer(questions[i].first);
     Peer& asked = *kept;
     const bool waits = !asked.silent;

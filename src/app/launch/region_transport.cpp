@@ -1,0 +1,40 @@
+#include "app/launch/region_transport.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+
+#include "host/runtime/layout.h"
+
+namespace fabric::launch {
+
+regions::Transport region_transport(const Plant& plant, std::uint16_t base_port,
+                                    boost::asio::io_context& context) {
+  if (!plant.region) return {};
+  struct Clients {
+    std::mutex mutex;
+    std::map<std::string, http::Client> by_url;  // of those that have been needed
+  };
+  const auto send = [region = plant.region, base_port, &context, clients = std::make_shared<Clients>()](
+                        regions::RegionNumber to, std::size_t replica, web::Request request,
+                        std::chrono::milliseconds silence, regions::Transport::Done done) {
+    const RegionAddress::Replica& at = region->all[to].replicas[replica];
+    const std::string url = runtime::url_at(
+        at.address, runtime::port_in_region(region->all[to], replica, at.stated_port, base_port), false);
+    std::unique_lock lock(clients->mutex);
+    http::Client& client = clients->by_url.try_emplace(url, context, url).first->second;
+    lock.unlock();
+    // Read as it comes, so that a long list over a long link is not taken for silence.
+    const auto body = std::make_shared<std::string>();
+    const auto finish = [body, done = std::move(done)](http::Result result) {
+      if (!result.error.empty()) result.response.reset();
+      if (result.response && result.response->status == 200) result.response->body = std::move(*body);
+      done(std::move(result));
+    };
+    client.send(std::move(request), finish, silence, [body](std::string_view part) {
+      return body->append(part).size() <= http::Access().reply_bytes;
+    });
+  };
+  return {send, [&context](std::function<void()> task) { boost::asio::post(context, std::move(task)); }};
+}
+
+}  // namespace fabric::launch

@@ -1,0 +1,1 @@
+fabric_library(regions fabric_api)

@@ -1,0 +1,44 @@
+// Takes a request to another region, to whichever of its replicas can answer it.
+#pragma once
+
+#include <atomic>
+
+#include "web/http/client.h"
+#include "web/regions/directory.h"
+
+namespace fabric::regions {
+
+// Says which region a request is for, or which has answered it.
+inline constexpr const char* kRegionHeader = "fabric-region";
+inline constexpr const char* kEveryRegion = "*";
+
+// How the front reaches other regions, in either runtime.
+struct Transport {
+  using Done = std::function<void(http::Result)>;
+
+  // Gives up after that long a silence. `replica` is a place in RegionAddress::replicas.
+  std::function<void(RegionNumber, std::size_t replica, web::Request, std::chrono::milliseconds, Done)> send;
+
+  std::function<void(std::function<void()>)> post;  // off the machine's thread
+};
+
+class Courier : public std::enable_shared_from_this<Courier> {
+ public:
+  Courier(std::shared_ptr<const Region> region, Transport transport);
+
+  // A change that is not `repeatable` goes no further than the first replica that may have seen it. In the
+  // result, `sent` says whether any may have acted on it and not said so.
+  void send(RegionNumber to, web::Request request, bool repeatable, Transport::Done done);
+
+  void post(std::function<void()> task) const { transport_.post(std::move(task)); }
+
+ private:
+  struct Errand;
+  void try_next(const std::shared_ptr<Errand>& errand);
+
+  std::shared_ptr<const Region> region_;
+  Transport transport_;
+  std::vector<std::atomic<std::size_t>> favourites_;  // by region: the replica to ask first
+};
+
+}  // namespace fabric::regions

@@ -1,0 +1,240 @@
+#include "web/regions/whole_plant.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/parse.hpp>
+#include <set>
+
+#include "plant/names.h"
+#include "web/api/json_text.h"
+#include "web/api/origins.h"
+#include "web/http/error.h"
+#include "web/http/server.h"
+#include "web/regions/lists.h"
+
+namespace fabric::regions {
+namespace {
+
+using api::BadRequest;
+using api::Call;
+using Answers = std::vector<http::Result>;  // by region
+using Build = std::function<web::Response()>;
+
+// As a replica answers a change for which it has no quorum, or whose fate it does not know.
+web::Response without_outcome(const boost::json::value& id, bool in_doubt, const std::string& reason) {
+  api::JsonText json;
+  json.open('{').key("id").text(id.is_string() ? std::string_view(id.get_string()) : "");
+  json.key("outcome").plain(in_doubt ? "unknown" : "rejected").key("reason").text(reason);
+  return json.raw(R"("frame":null,"time":null,"time_ns":null,"rejected":0,"routes":[])")
+      .close('}')
+      .finish(in_doubt ? 504 : 503);
+}
+
+// Without the headers that were about its connection.
+web::Response as_answered(web::Response response) {
+  std::erase_if(response.headers, [](const auto& header) {
+    return !header.first.starts_with("fabric-") && header.first != "cache-control" &&
+           header.first != "retry-after";
+  });
+  return response;
+}
+
+class WholePlant : public std::enable_shared_from_this<WholePlant> {
+ public:
+  WholePlant(const Plant& plant, Transport transport, web::Handler own)
+      : plant_(plant),
+        own_(std::move(own)),
+        directory_(plant),
+        courier_(std::make_shared<Courier>(plant.region, std::move(transport))) {}
+
+  RegionNumber number_of(const std::string& name) const {
+    const std::vector<RegionAddress>& all = plant_.region->all;
+    const auto found = std::ranges::find(all, name, &RegionAddress::name);
+    if (found == all.end()) throw BadRequest(unknown_name_message("region", name, {}), 404);
+    return found - all.begin();
+  }
+
+  bool is_own(RegionNumber region) const { return region == plant_.region->number; }
+
+  void answer_here(web::Request request, web::Reply reply) const {
+    own_(std::move(request), [reply = std::move(reply), name = plant_.region->name()](Build build) {
+      if (auto* ready = build.target<web::Ready>()) {
+        ready->response.headers[kRegionHeader] = name;
+        return reply(std::move(build));
+      }
+      reply([build = std::move(build), name] {
+        web::Response response = build();
+        response.headers[kRegionHeader] = name;
+        return response;
+      });
+    });
+  }
+
+  void pass_to(RegionNumber region, web::Request request, web::Reply reply) {
+    if (is_own(region)) return answer_here(std::move(request), std::move(reply));
+    boost::json::error_code not_json;
+    const boost::json::value body = boost::json::parse(request.body, not_json);
+    const boost::json::value* given = body.is_object() ? body.get_object().if_contains("id") : nullptr;
+    const boost::json::value id = given != nullptr ? *given : nullptr;
+    const bool reads = request.method == "GET";
+    const bool repeatable = reads || id.is_string() || request.method == "DELETE";
+    courier_->send(
+        region, std::move(request), repeatable,
+        [self = shared_from_this(), region, id, reads, reply = std::move(reply)](http::Result result) {
+          // One replica's refusal says nothing of what another, which fell silent, may have done.
+          if (result.response && !(result.sent && result.response->status == 503))
+            return reply(web::Ready{as_answered(*std::move(result.response))});
+          const std::string cause = out_of_reach(self->plant_, region, result);
+          reply(
+              web::Ready{reads ? http::error_response(503, cause) : without_outcome(id, result.sent, cause)});
+        });
+  }
+
+  // A take belongs to its destination's region. A body that cannot be read is left for this one to refuse.
+  void take(const Call& call, web::Reply reply) {
+    boost::json::error_code error;
+    const boost::json::value body =
+        boost::json::parse(api::without_byte_order_mark(call.request.body), error);
+    std::set<RegionNumber> regions;
+    const auto note = [&](const boost::json::value* name) {
+      if (name == nullptr || !name->is_string()) return;
+      if (const auto region = directory_.region_of(std::string(name->get_string()))) regions.insert(*region);
+    };
+    if (const auto* routes = body.find_pointer("/routes", error); routes != nullptr && routes->is_array()) {
+      for (const boost::json::value& route : routes->get_array())
+        note(route.find_pointer("/destination", error));
+    }
+    if (regions.size() > 1) {
+      throw BadRequest(fmt::format(
+          R"(it has destinations in "{}" and "{}", and a salvo cannot yet span regions: send each region its own, )"
+          "for one `frame`",
+          plant_.region->all[*regions.begin()].name, plant_.region->all[*regions.rbegin()].name));
+    }
+    pass_to(regions.empty() ? plant_.region->number : *regions.begin(), call.request, std::move(reply));
+  }
+
+  void by_destination(const Call& call, web::Reply reply) {
+    pass_to(directory_.region_of(call.arguments.at("name")).value_or(plant_.region->number), call.request,
+            std::move(reply));
+  }
+
+  // An id does not say where its salvo is, so one that is not known here is sought everywhere.
+  void by_salvo(const Call& call, const web::Reply& reply) {
+    answer_here(call.request, [self = shared_from_this(), call, reply](const Build& build) {
+      self->courier_->post([self, call, reply, build] {
+        web::Response own = build();
+        if (own.status != 404) return reply(web::Ready{std::move(own)});
+        self->seek_salvo(call, own, reply);
+      });
+    });
+  }
+
+  template <Listed listed>
+  void list(const Call& call, const web::Reply& reply) {
+    ask_others(call.request, nullptr, [self = shared_from_this(), call, reply](Answers answers) {
+      // Last, so that its rows are not aged by the wait.
+      self->own_(call.request, [self, call, reply, answers = std::move(answers)](const Build& build) {
+        reply([self, call, answers, build] {
+          return join_lists(self->plant_, listed, call, build(), answers);
+        });
+      });
+    });
+  }
+
+ private:
+  using Settles = bool (*)(const http::Result&);
+
+  static bool has_salvo(const http::Result& result) {
+    return result.response && result.response->status != 404 && result.response->status < 500;
+  }
+
+  void seek_salvo(const Call& call, const web::Response& not_found, const web::Reply& reply) {
+    ask_others(call.request, has_salvo, [self = shared_from_this(), call, not_found, reply](Answers answers) {
+      if (const auto found = std::ranges::find_if(answers, has_salvo); found != answers.end())
+        return reply(web::Ready{as_answered(found->response.value_or(not_found))});
+      for (RegionNumber region = 0; region < answers.size(); ++region) {
+        const std::optional<web::Response>& answer = answers[region].response;
+        if (self->is_own(region) || (answer && answer->status == 404)) continue;
+        if (answer && answer->status == 504) return reply(web::Ready{as_answered(*answer)});
+        return reply(web::Ready{without_outcome(boost::json::string(call.arguments.at("id")), true,
+                                                out_of_reach(self->plant_, region, answers[region]))});
+      }
+      reply(web::Ready{not_found});
+    });
+  }
+
+  // Calls `done` once all have answered, or one has given an answer that `settles` it.
+  void ask_others(const web::Request& request, Settles settles, std::function<void(Answers)> done) {
+    struct Round {
+      std::mutex mutex;
+      Answers answers;
+      std::size_t awaited = 0;
+      std::function<void(Answers)> done;
+    };
+    const std::size_t count = plant_.region->all.size();
+    if (count == 1) return done(Answers(1));
+    const auto round = std::make_shared<Round>();
+    round->answers.resize(count);
+    round->awaited = count - 1;
+    round->done = std::move(done);
+    for (RegionNumber region = 0; region < count; ++region) {
+      if (is_own(region)) continue;
+      courier_->send(region, request, true, [round, region, settles](http::Result result) {
+        std::unique_lock lock(round->mutex);
+        if (round->awaited == 0) return;
+        round->awaited = settles != nullptr && settles(result) ? 0 : round->awaited - 1;
+        round->answers[region] = std::move(result);
+        if (round->awaited > 0) return;
+        lock.unlock();
+        round->done(std::move(round->answers));
+      });
+    }
+  }
+
+  const Plant& plant_;
+  web::Handler own_;
+  Directory directory_;
+  std::shared_ptr<Courier> courier_;
+};
+
+api::Router routes_of(const std::shared_ptr<WholePlant>& front) {
+  api::Router router;
+  const auto add = [&](const char* method, const char* path, auto action) {
+    router.add({method, path, {"*"}}, std::bind_front(action, front));
+  };
+  add("POST", "/api/v1/salvos", &WholePlant::take);
+  add("GET", "/api/v1/salvos/{id}", &WholePlant::by_salvo);
+  add("DELETE", "/api/v1/salvos/{id}", &WholePlant::by_salvo);
+  add("POST", http::kLargeSalvosPath, &WholePlant::take);
+  add("GET", "/api/v1/destinations", &WholePlant::list<Listed::destinations>);
+  add("GET", "/api/v1/destinations/{name}", &WholePlant::by_destination);
+  add("GET", "/api/v1/destinations/{name}/why", &WholePlant::by_destination);
+  add("GET", "/api/v1/sources", &WholePlant::list<Listed::sources>);
+  add("GET", "/api/v1/nodes", &WholePlant::list<Listed::nodes>);
+  return router;
+}
+
+}  // namespace
+
+web::Handler for_whole_plant(const Plant& plant, Transport transport, web::Handler own) {
+  const auto front = std::make_shared<WholePlant>(plant, std::move(transport), std::move(own));
+  const auto handle = [front, router = routes_of(front)](web::Request request, const web::Reply& reply) {
+    const auto header = request.headers.find(kRegionHeader);
+    const std::string region = header == request.headers.end() ? "" : header->second;
+    try {
+      if (!region.empty() && region != kEveryRegion)
+        return front->pass_to(front->number_of(region), std::move(request), reply);
+      if (router.takes(request)) return router(std::move(request), reply);
+      // Its name, rate and time are every region's.
+      if (region.empty() || request.target == "/api/v1/plant")
+        return front->answer_here(std::move(request), reply);
+      throw BadRequest(
+          "this can only be asked of one region: give its folder as --dir, or its name as Fabric-Region");
+    } catch (const BadRequest& error) {
+      reply(web::Ready{http::error_response(error.status, error.what())});
+    }
+  };
+  return api::guard_origins(handle, plant);
+}
+
+}  // namespace fabric::regions
