@@ -8,6 +8,7 @@
 
 #include "lab/drawn/drawn.h"
 #include "lab/drill/hosts.h"
+#include "lab/drill/regions.h"
 #include "lab/drill/run.h"
 #include "lab/harness/files.h"
 #include "lab/search/search.h"
@@ -93,13 +94,15 @@ int publish(const boost::json::object& report, const std::string& file) {
 
 int drill_command(DrillArguments& arguments) {
   const Drill drill = chosen_drill(arguments);
-  const Plant plant = load_plant(drill.plant_file, drill.seed);
+  std::vector<Plant> parts;
+  for_each_region(drill.plant_file, drill.seed, [&](Plant part) { parts.push_back(std::move(part)); });
   if (!arguments.report.empty()) write_file(arguments.report, "");  // fail now, not after a long run
   arguments.real.plant_file = fs::absolute(drill.plant_file);
   arguments.real.fabric = program_folder() / "fabric";
   // Thinned media says nothing about a real host, and such plants have more processes than one can hold.
   const bool simulate = arguments.simulate || drill.control_only;
-  return publish(run_drill(plant, drill, simulate ? std::nullopt : std::optional{arguments.real}),
+  const auto real = simulate ? std::nullopt : std::optional{arguments.real};
+  return publish(parts[0].region ? run_regions_drill(parts, drill, real) : run_drill(parts[0], drill, real),
                  arguments.report);
 }
 

@@ -96,6 +96,7 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   drill.poll = std::max<Nanos>(fields.time("poll").value_or(drill.poll), 10ms);
   drill.cpus = fields.number("cpus", kFewestCpus, kMostCpus);
   drill.control_only = fields.flag("control_only");
+  drill.own_sources = fields.flag("own_sources");
   drill.keeps_editions = fields.flag("keeps_editions");
   drill.heals = fields.flag("heals");
   drill.kernel_forwarding = fields.flag("kernel_forwarding");

@@ -39,6 +39,7 @@ struct Drill {
   std::optional<double> cpus;  // all that the plant has, and a real plant's judge too
 
   bool control_only = false;  // the plant carries less media than the one that it stands for
+  bool own_sources = false;   // in a plant with regions: the traffic takes no other region's
   bool keeps_editions = false;
   bool kernel_forwarding = false;
   bool heals = false;         // simulated: every fault ends, and the plant must then come back to what it was

@@ -31,6 +31,10 @@ void note(std::map<std::uint32_t, Stay>& stays, const Table& before, const Table
 Editions::Editions(const Plant& first, const Drill& drill) : first_(first), whole_(first), lasting_(first) {
   for (const EventLine& line : drill.events) placed(line.where, [&] { read(drill, line.json); });
   if (!steps_.empty()) gather();
+  for (FlowId id = 0; drill.own_sources && id < first.flows.size(); ++id) {
+    if (first.processes[first.flows[id].node].remote)
+      lasting_.flows.edit()[id].input.emplace();  // as in gather
+  }
   whole_ = as_built(std::move(whole_));
   lasting_ = as_built(std::move(lasting_));
 }

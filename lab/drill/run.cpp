@@ -15,6 +15,7 @@
 #include "lab/drill/outcome.h"
 #include "lab/drill/script.h"
 #include "lab/drill/steps.h"
+#include "lab/harness/company.h"
 #include "lab/harness/files.h"
 #include "lab/harness/real_weather.h"
 #include "lab/judge/grid.h"
@@ -128,13 +129,15 @@ std::size_t ask_last_questions(const Plant& plant, Harness& harness, Clients& cl
 }
 
 boost::json::object report_head(const Plant& plant, const Drill& drill, bool simulated) {
+  const auto is_own = [&](ProcessId id) { return !plant.processes[id].remote; };
+  const auto is_router = [](const Process& each) { return each.role == Role::router && !each.remote; };
   return {{"drill", drill.name},
           {"seed", drill.seed},
           {"simulated", simulated},
           {"control_only", drill.control_only},
           {"weather", false},
-          {"routers", std::ranges::count(plant.processes, Role::router, &Process::role)},
-          {"sources", plant.sources.size()},
+          {"routers", std::ranges::count_if(plant.processes, is_router)},
+          {"sources", std::ranges::count_if(plant.sources, is_own, &Source::node)},
           {"destinations", plant.destinations.size()}};
 }
 
@@ -172,7 +175,8 @@ void run_watching_load(Harness& harness, TrueTime until, Judge& judge, std::opti
 
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
                             Judge& judge, bool watch_host, std::optional<double> cpus, bool audits,
-                            const std::vector<int>& all_cpus) {
+                            const std::vector<int>& all_cpus, Company* company) {
+  const auto meet = [&] { company != nullptr ? company->meet(harness) : void(); };
   AnswerCheck history(plant);
   Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience,
                   drill.asks_at_once);
@@ -185,6 +189,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   std::optional<Healing> healing;
   if (audits && drill.heals) healing.emplace(plant, drill, harness);
 
+  meet();
   const Usage before = harness.usage();
   const TrueTime begin = harness.now();
   judge.begin(begin);
@@ -196,6 +201,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
 
   run_watching_load(harness, harness.now() + drill.settle, judge, cpus);
   const std::size_t unasked = ask_last_questions(plant, harness, clients, all_cpus);
+  meet();
   injuries.finish();
   judge.note_host_stalls(harness.host_stalls());
   judge.note_hold_ups(harness.hold_ups());
@@ -224,13 +230,14 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
     add_violation(report, violation);
   for (const Violation& violation : audit_as_run(plant, harness, judge, end, drill.seed % kSeedsPerWipe == 0))
     add_violation(report, violation);
+  meet();
   return report;
 }
 
 }  // namespace
 
-boost::json::object run_drill(const Plant& plant, const Drill& drill,
-                              const std::optional<RealOptions>& real) {
+boost::json::object run_drill(const Plant& plant, const Drill& drill, const std::optional<RealOptions>& real,
+                              Company* company) {
   if (plant.replicas.empty()) throw std::invalid_argument("a drill needs a plant with a registry");
   Script script(plant, drill);
   const Plant& whole = script.editions().whole();
@@ -254,7 +261,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   RealOptions launching = real.value_or(RealOptions{});
   launching.has_wan = script.has_wan();
   const auto harness = real ? launch_plant(whole, drill.seed, launching, judge)
-                            : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
+                            : simulate_plant(plant, drill.seed, simulated_start(drill), judge, company);
   if (drill.keeps_editions) harness->keep_editions();
   if (drill.kernel_forwarding) harness->forward_in_kernels();
   if (weather) harness->charge_for_work();
@@ -263,8 +270,8 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   boost::json::object report = report_head(plant, drill, !real);
   report["weather"] = weather;
   try {
-    const auto findings =
-        conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls, cpus, !real, all_cpus);
+    const auto findings = conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls, cpus,
+                                  !real, all_cpus, company);
     report.insert(findings.begin(), findings.end());
   } catch (...) {
     harness->flush();
@@ -305,6 +312,11 @@ std::string summarise_floors(const boost::json::value& over) {
 }  // namespace
 
 std::string summarise(const boost::json::object& report) {
+  if (const auto* regions = report.if_contains("regions")) {
+    std::string text;
+    for (const auto& each : regions->as_array()) text += summarise(each.as_object());
+    return text;
+  }
   const auto number = [&](std::string_view key) { return report.at(key).to_number<double>(); };
   const auto& violations = report.at("violations").as_array();
   const std::string outcome = value_to<std::string>(report.at("outcome"));

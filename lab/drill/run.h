@@ -8,7 +8,7 @@ namespace fabric::lab {
 
 // Simulates, unless `real` is given. Returns the report, whose `outcome` says whether the drill passed.
 boost::json::object run_drill(const Plant& plant, const Drill& drill,
-                              const std::optional<RealOptions>& real = {});
+                              const std::optional<RealOptions>& real = {}, Company* company = nullptr);
 
 // A few lines for a person.
 std::string summarise(const boost::json::object& report);

@@ -9,6 +9,7 @@
 #include "host/faults/json_fields.h"
 #include "lab/drill/errors.h"
 #include "lab/judge/grid.h"
+#include "plant/region.h"
 #include "web/api/plant_text.h"
 
 namespace fabric::lab {
@@ -29,6 +30,12 @@ bool allowed(const boost::json::value& wanted, const boost::json::value& shown) 
     return std::ranges::any_of(*choices, [&](const auto& choice) { return allowed(choice, shown); });
   if (!wanted.is_string() || !shown.is_object()) return wanted == shown;
   return std::ranges::all_of(shown.get_object(), [&](const auto& level) { return level.value() == wanted; });
+}
+
+// Regions that are alike must not all switch alike.
+std::uint64_t traffic_seed(const Plant& plant, const Drill& drill) {
+  constexpr std::uint64_t kRegionsApart = 1'000'003;
+  return drill.seed + (plant.region ? plant.region->number * kRegionsApart : 0);
 }
 
 }  // namespace
@@ -70,7 +77,8 @@ Script::Script(const Plant& plant, const Drill& drill)
     cues_.emplace(std::pair{event.anchor, event.anchor_id}, cue);
   }
   length_ = drill.length.value_or(length_ + kAfterLastEvent);
-  if (drill.traffic) traffic_ = make_workload(editions_.lasting(), *drill.traffic, length_, drill.seed);
+  if (drill.traffic)
+    traffic_ = make_workload(editions_.lasting(), *drill.traffic, length_, traffic_seed(plant, drill));
 }
 
 // The drill's own seed keeps the destinations that never switch the same as in its traffic.
@@ -80,7 +88,7 @@ void Script::draw_routes(Call& call) {
   spec.salvo_interval = 1s;
   spec.changes_per_s = static_cast<double>(call.drawn_routes);
   spec.cold_share = call.cold ? 1 : 0;
-  auto salvos = make_workload(editions_.lasting(), spec, 10s + 2s * draws_, drill_.seed);
+  auto salvos = make_workload(editions_.lasting(), spec, 10s + 2s * draws_, traffic_seed(plant_, drill_));
   std::erase_if(salvos, [](const TimedSalvo& salvo) { return !salvo.big; });
   if (salvos.empty()) throw std::invalid_argument("no such salvo can be drawn for this plant");
   drawn_[call.id] = parse_json(salvos[draws_++ % salvos.size()].body).at("routes");

@@ -8,6 +8,8 @@
 
 namespace fabric::lab {
 
+class Company;
+
 enum class DiskChange : std::uint8_t {
   save,  // keeps a copy, for `old`
   old,
@@ -132,7 +134,8 @@ struct RunningOptions {
 };
 
 // These attach the judge, which must finish before the harness is destroyed.
-std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge);
+std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge,
+                                        Company* company = nullptr);  // which a region needs
 std::unique_ptr<Harness> launch_plant(const Plant& plant, std::uint64_t seed, const RealOptions& options,
                                       Judge& judge);
 std::unique_ptr<Harness> join_plant(const Plant& plant, std::uint64_t seed, const RunningOptions& options,

@@ -63,6 +63,7 @@ void PlantProcesses::launch(const RealOptions& options, std::uint64_t seed) {
   if (!fs::exists(options.fabric)) throw std::runtime_error(options.fabric.string() + " has not been built");
   std::vector<std::string> argv{options.fabric, "up", options.plant_file, "--dir", dir_, "--test-signal"};
   argv.insert(argv.end(), {"--base-port", std::to_string(options.base_port), "--seed", std::to_string(seed)});
+  if (plant_.region) argv.insert(argv.end(), {"--region", plant_.region->name()});
   if (options.has_wan) argv.emplace_back("--no-shared-memory");  // which would pass it by
   up_ = children_.start(kUp, argv, dir_ / "up.log");
 }
@@ -87,7 +88,7 @@ bool PlantProcesses::found() {
 void PlantProcesses::start(ProcessId process) {
   Child& child = processes_[process];
   const std::string& name = plant_.processes[process].name;
-  if (child.pid == 0) child.pid = start_as_up_would(name, child.argv);
+  if (child.pid == 0 && !plant_.processes[process].remote) child.pid = start_as_up_would(name, child.argv);
 }
 
 pid_t PlantProcesses::start_successor(ProcessId node) {

@@ -4,6 +4,7 @@
 #include "app/launch/succession.h"
 #include "host/runtime/pin.h"
 #include "host/runtime/true_clock.h"
+#include "lab/harness/company.h"
 #include "lab/harness/processes.h"
 #include "lab/harness/real_time.h"
 #include "lab/harness/real_wan.h"
@@ -35,6 +36,11 @@ class RealPlant final : public RealTime {
     runtime::adopt_time_anchor(processes_.dir());
     connect_found();
     watch(plant, processes_.dir(), options.readers, judge);
+  }
+
+  void request(ProcessId to, web::Request request, OnResponse done) override {
+    keep_to_region(plant_, request);
+    RealTime::request(to, std::move(request), std::move(done));
   }
 
   void inject(const Fault& fault) override {

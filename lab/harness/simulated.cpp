@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "lab/harness/company.h"
 #include "lab/harness/harness.h"
 #include "lab/harness/usage.h"
 #include "lab/judge/grid.h"
@@ -16,13 +17,15 @@ constexpr Nanos kHungWrite = 5s;  // a disk that is so slow holds up the as-run 
 
 class SimulatedPlant final : public Harness {
  public:
-  SimulatedPlant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge)
-      : world_(plant, seed, start,
+  SimulatedPlant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge, Company* company)
+      : company_(company),
+        world_(plant, seed, start,
                [this](const Plant& own, ProcessId id, Io& io, LocalTime at, RoleOptions options) {
                  options.as_run.storage = as_run_disk(id);
                  options.as_run.writer = as_run_writer(id);
                  return start_role(own, id, io, at, options);
                }) {
+    if (company != nullptr) company->join(world_);
     world_.on_ring = [&judge](ProcessId node, Bytes ring) { judge.attach(node, ring); };
     world_.on_output = [this, &judge](ProcessId node) { judge.scan(world_.now(), node); };
     world_.on_added_ring = [&judge](DestinationId id, Bytes ring) { judge.attach_added(id, ring); };
@@ -35,7 +38,9 @@ class SimulatedPlant final : public Harness {
   TrueTime launched() const override { return world_.started(); }
   TrueTime now() const override { return world_.now(); }
   void at(TrueTime time, std::function<void()> task) override { world_.at(time, std::move(task)); }
-  void run_until(TrueTime time) override { world_.run_until(time); }
+  void run_until(TrueTime time) override {
+    company_ != nullptr ? company_->run_until(world_.plant().region->number, time) : world_.run_until(time);
+  }
   void aside(std::function<void()> work) override { work(); }
   void flush() override {}
 
@@ -43,6 +48,7 @@ class SimulatedPlant final : public Harness {
     const auto once = [waiting = std::make_shared<OnResponse>(std::move(done))](auto response) {
       if (*waiting) std::exchange(*waiting, nullptr)(std::move(response));
     };
+    keep_to_region(world_.plant(), request);
     world_.request(to, std::move(request), once);
     world_.at(now() + kRequestTimeout, [once] { once(std::nullopt); });
   }
@@ -124,6 +130,7 @@ class SimulatedPlant final : public Harness {
     };
   }
 
+  Company* company_;
   std::vector<Fault> hangs_;
   std::map<ProcessId, std::shared_ptr<TrueTime>> as_run_work_;  // when each living process's is done
   std::map<ProcessId, std::shared_ptr<as_run::MemoryStorage>> as_run_disks_;
@@ -136,9 +143,9 @@ class SimulatedPlant final : public Harness {
 
 }  // namespace
 
-std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start,
-                                        Judge& judge) {
-  return std::make_unique<SimulatedPlant>(plant, seed, start, judge);
+std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge,
+                                        Company* company) {
+  return std::make_unique<SimulatedPlant>(plant, seed, start, judge, company);
 }
 
 }  // namespace fabric::lab

@@ -291,6 +291,7 @@ void check_status(Hearing& hearing) {
       const Status status = answer.rows[id].status;
       if (status == Status::unlisted && !is_there(hearing, hearing.options.process_stays, id, answer))
         continue;
+      if (hearing.plant.processes[id].remote) continue;  // its own region's judge looks for it
       check_listed(hearing, answer, status, hearing.plant.processes[id].name, id);
     }
   }

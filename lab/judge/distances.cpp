@@ -37,8 +37,10 @@ std::vector<Nanos> round_trips(const Plant& plant, ProcessId from) {
 Nanos longest_round_trip(const Plant& plant) {
   Nanos longest{0};
   for (const ProcessId replica : plant.replicas) {
-    for (const Nanos trip : round_trips(plant, replica))
-      longest = std::max(longest, trip < kNoWay ? trip : 0ns);
+    const std::vector<Nanos> trips = round_trips(plant, replica);
+    for (ProcessId id = 0; id < trips.size(); ++id) {
+      if (trips[id] < kNoWay && !plant.processes[id].remote) longest = std::max(longest, trips[id]);
+    }
   }
   return longest;
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "plant/describe.h"
+#include "plant/region.h"
 
 namespace fabric::lab {
 namespace {
@@ -240,7 +241,8 @@ std::optional<Reading> Inspector::decode_map(const Frame& frame, std::size_t lev
     // Sound that is passed on as it came gets no second reading, since this one may skip a capture time.
     if (!sound || (!is_mapped(level, label) && sound->flow.sample_bytes == sound->level.sample_bytes))
       continue;
-    if (auto reading = decode_mapped(bytes, *sound, label.source << 8 | place, frame.first_sample))
+    if (auto reading = decode_mapped(bytes, *sound, source_number(plant_, label.source) << 8 | place,
+                                     frame.first_sample))
       return reading;
   }
   return std::nullopt;
@@ -248,7 +250,7 @@ std::optional<Reading> Inspector::decode_map(const Frame& frame, std::size_t lev
 
 bool Inspector::recognise(LevelState& level, std::uint32_t identity) const {
   if (identity == level.identity) return level.flow != kUnknownFlow;
-  const SourceId source = identity >> 8;
+  const SourceId source = source_numbered(plant_, identity >> 8);
   if (source >= plant_.sources.size() || (identity & 0xFF) >= plant_.sources[source].flows.size())
     return false;
   level.identity = identity;
@@ -269,7 +271,7 @@ void Inspector::inspect_playing(Frame& frame, std::size_t level, const SlotLevel
   }
   route_[level] = with_channels(state.flow, labelled_channels(label));
   frame.add_clock(state.clock);
-  if (label.source != reading->identity >> 8) frame.blame(Flaw::mislabelled);
+  if (label.source != plant_.flow_sources[state.flow]) frame.blame(Flaw::mislabelled);
 
   const bool audio = state.essence == Essence::audio;
   if (reading->position != (audio ? frame.first_sample : frame.frame)) frame.blame(Flaw::slipped);

@@ -10,6 +10,7 @@
 #include "base/wire/by_kernel.h"
 #include "control/control.pb.h"
 #include "lab/sim/costs.h"
+#include "lab/sim/federation.h"
 #include "lab/sim/simulation.h"
 
 namespace fabric::lab {
@@ -72,7 +73,10 @@ RunningRole SimulatedProcess::start_role(const Plant& plant, LocalTime now) {
                             .test_signal = true,
                             .hooks = world_.hooks_of(self_),
                             .round_trips = {file, write},
-                            .aired = {aired, note}};
+                            .aired = {aired, note},
+                            .other_regions = world_.federation != nullptr
+                                                 ? world_.federation->transport_of(world_, life_)
+                                                 : regions::Transport()};
   return world_.start_role()(plant, self_, *this, now, options);
 }
 
@@ -257,10 +261,19 @@ void SimulatedProcess::receive_by_kernel(Arrival arrival) {
   receive(std::move(arrival), false);
 }
 
-void SimulatedProcess::transmit(TrueTime sent, PortId port, Lane lane, Datagrams datagrams) {
+std::pair<SimulatedProcess*, PortId> SimulatedProcess::far_end(PortId port) const {
   const Port& end = ports_[port];
+  if (world_.federation != nullptr && first_->processes[end.peer].remote)
+    return world_.federation->far_end(*first_, self_, end);
   SimulatedProcess* peer = world_.process(end.peer);
-  if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
+  return {peer != nullptr && end.peer_port < peer->ports_.size() ? peer : nullptr, end.peer_port};
+}
+
+void SimulatedProcess::transmit(TrueTime sent, PortId port, Lane lane, Datagrams datagrams) {
+  Port end = ports_[port];
+  SimulatedProcess* peer = nullptr;
+  std::tie(peer, end.peer_port) = far_end(port);
+  if (peer == nullptr) return;
   const bool urgent = lane == Lane::urgent;
   const Passage passage = peer->faults_.pass(end.peer_port, urgent ? Traffic::urgent : Traffic::live, sent,
                                              count_of(datagrams), datagrams.bytes.size());
@@ -272,7 +285,8 @@ void SimulatedProcess::transmit(TrueTime sent, PortId port, Lane lane, Datagrams
     const auto segment = static_cast<std::uint32_t>(run.segment);
     Arrival arrival{*at,     Arrival::Kind::trunk,           end.peer_port,
                     segment, {copy.get(), run.bytes.size()}, std::move(copy)};
-    if (urgent || !peer->kernel_) return peer->receive(std::move(arrival), urgent);
+    if (urgent || !peer->kernel_ || &peer->world_ != &world_)
+      return peer->receive(std::move(arrival), urgent);
     world_.at(*at, [&world = world_, to = end.peer, arrival] {
       if (SimulatedProcess* process = world.process(to)) process->receive_by_kernel(arrival);
     });
@@ -299,9 +313,10 @@ void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t toke
   if (!on_air_) return;
   charge(cost::kClock.each);
   if (token != 0) departures_.push_back({port, token, world_.now()});
-  const Port& end = ports_[port];
-  SimulatedProcess* peer = world_.process(end.peer);
-  if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
+  Port end = ports_[port];
+  SimulatedProcess* peer = nullptr;
+  std::tie(peer, end.peer_port) = far_end(port);
+  if (peer == nullptr) return;
   const Passage passage = peer->faults_.pass(end.peer_port, Traffic::clock, world_.now(), 1);
   if (passage.delivered == 0) return;
   const auto at = world_.network().datagram({self_, end.peer, world_.now(), passage.at, message.size()});

@@ -38,6 +38,7 @@ class SimulatedProcess final : public Io {
   std::shared_ptr<const Plant> edition() const;
   const std::map<std::uint16_t, EdgeSocket>& listening_on() const { return listening_on_; }  // by port
   const web::Handler& web() const { return role_.web; }
+  FaultInjector& faults() { return faults_; }
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
   KernelOffer renew_kernel_forwarding(Nanos lease) override;
@@ -95,6 +96,7 @@ class SimulatedProcess final : public Io {
   RunningRole start_role(const Plant& plant, LocalTime now);
   Machine& machine();
   void run_successor(TrueTime now);
+  std::pair<SimulatedProcess*, PortId> far_end(PortId port) const;  // null if there is nothing to hear
   void transmit(TrueTime sent, PortId port, Lane lane, Datagrams datagrams);
   void receive_by_kernel(Arrival arrival);
   void receive(Arrival arrival, bool wakes);
@@ -135,6 +137,7 @@ class SimulatedProcess final : public Io {
   TrunkRoom trunk_room_;
   bool listening_ = false;
 
+  std::shared_ptr<void> life_ = std::make_shared<bool>();  // for what may outlast it
   bool on_air_ = true;
   std::deque<Succession> successions_;  // all but the last are over
 

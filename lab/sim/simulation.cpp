@@ -71,6 +71,10 @@ void Simulation::run_until(TrueTime time) {
   now_ = std::max(now_, time);
 }
 
+TrueTime Simulation::next_event() const {
+  return std::min(std::ranges::min(wake_ups_), tasks_.empty() ? TrueTime::max() : tasks_.begin()->first);
+}
+
 void Simulation::run(ProcessId process) {
   Host& host = hosts_[process];
   host.in_line = host.cpus && !host.cpus->take(process, now_);
@@ -186,7 +190,7 @@ void Simulation::replay_cpu(const std::shared_ptr<const HostReplay>& host, std::
 
 void Simulation::start(ProcessId process) {
   auto& running = hosts_[process].process;
-  if (running) return;
+  if (running || plant_of(process).processes[process].remote) return;
   running = std::make_unique<SimulatedProcess>(*this, process, dice_.next());
   for (const Fault& fault : faults_) running->add_fault(fault);
   running->boot();

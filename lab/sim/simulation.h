@@ -14,6 +14,8 @@ namespace fabric::lab {
 // Given nothing if the process is dead, or dies before it answers.
 using OnResponse = std::function<void(std::optional<web::Response>)>;
 
+class Federation;
+
 struct HandOvers {
   std::size_t done = 0;
   std::size_t failed = 0;
@@ -29,6 +31,11 @@ class Simulation {
   TrueTime now() const { return now_; }
   void at(TrueTime time, std::function<void()> task);
   void run_until(TrueTime time);
+
+  // For a region, which its federation runs in step with the others.
+  Federation* federation = nullptr;
+  TrueTime next_event() const;
+  void skip_to(TrueTime time) { now_ = std::max(now_, time); }  // no later than that
 
   // Makes room for the processes that a later edition adds, which start with it. The others go on starting
   // with the edition that they first had, like hosts that keep nothing but their old file. It must outlive

@@ -85,7 +85,8 @@ std::vector<Seat> far_seats(const Plant& plant) {
   for (const ProcessId replica : plant.replicas) seated.insert(plant.processes[replica].site);
   std::vector<Seat> seats;
   for (const Process& node : plant.processes) {
-    if (node.role != Role::node || node.ports.empty() || !seated.insert(node.site).second) continue;
+    if (node.role != Role::node || node.remote || node.ports.empty() || !seated.insert(node.site).second)
+      continue;
     const ProcessId router = node.ports.front().peer;
     const auto ways = cheapest_ways<Nanos>(plant, router, [&](ProcessId at, const Port& port, Nanos so_far) {
       return plant.processes[at].role == Role::router ? std::optional{so_far + outbound(plant, port).steady}

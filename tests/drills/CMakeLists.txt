@@ -160,7 +160,7 @@ clock_drill(leader-handover-root 45)
 clock_drill(leader-handover-wrap 40)
 clock_drill(leader-handover-holdover 940)
 
-foreach(name cut-off salvo-order salvo-late hand-over)
+foreach(name cut-off salvo-order salvo-late hand-over three-hubs three-hubs-apart)
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate)
 endforeach()
 add_test(NAME drills.salvo-failover-worse COMMAND fabric-lab drill salvo-failover-worse --simulate)

@@ -1,0 +1,74 @@
+#include "lab/sim/federation.h"
+
+#include <cassert>
+
+namespace fabric::lab {
+
+void Federation::add(Simulation& region) {
+  assert(region.plant().region->number == regions_.size());
+  regions_.push_back(&region);
+  region.federation = this;
+}
+
+// Every clock is moved on before any region acts, since what one sends may be stamped by another.
+void Federation::run_until(TrueTime time) {
+  while (true) {
+    Simulation* const first = std::ranges::min(regions_, {}, &Simulation::next_event);
+    const TrueTime next = std::min(first->next_event(), time);
+    for (Simulation* region : regions_) region->skip_to(next);
+    if (first->next_event() > time) return;
+    first->run_until(next);
+  }
+}
+
+std::pair<SimulatedProcess*, PortId> Federation::far_end(const Plant& plant, ProcessId self,
+                                                         const Port& port) const {
+  const Process& peer = plant.processes[port.peer];
+  Simulation& there = *regions_[peer.region];
+  const std::vector<Port>& ports = there.plant().processes[peer.id_at_home].ports;
+  const auto leads_back = [&](const Port& each) {
+    return process_number(there.plant(), each.peer) == process_number(plant, self);
+  };
+  return {there.process(peer.id_at_home), std::ranges::find_if(ports, leads_back) - ports.begin()};
+}
+
+std::optional<TrueTime> Federation::crossing(Simulation& from, Simulation& to) const {
+  const Plant& plant = to.plant();
+  std::optional<TrueTime> soonest;
+  for (const ProcessId border : present(plant.processes)) {
+    for (PortId id = 0; id < plant.processes[border].ports.size(); ++id) {
+      const Process& peer = plant.processes[plant.processes[border].ports[id].peer];
+      if (peer.region != from.plant().region->number || !from.process(peer.id_at_home) || !to.process(border))
+        continue;
+      const Passage passage = to.process(border)->faults().pass(id, Traffic::urgent, to.now(), 1);
+      if (passage.delivered != 0) soonest = std::min(soonest.value_or(passage.at), passage.at);
+    }
+  }
+  return soonest;
+}
+
+regions::Transport Federation::transport_of(Simulation& from, const std::weak_ptr<void>& life) {
+  const auto send = [this, &from, life](regions::RegionNumber number, std::size_t replica,
+                                        web::Request request, Nanos silence, regions::Transport::Done done) {
+    Simulation& to = *regions_[number];
+    const auto once =
+        [life, waiting = std::make_shared<regions::Transport::Done>(std::move(done))](http::Result result) {
+          if (*waiting && !life.expired()) std::exchange(*waiting, nullptr)(std::move(result));
+        };
+    const std::optional<TrueTime> arrival = crossing(from, to);
+    from.at(from.now() + silence, [once, sent = arrival.has_value()] { once({{}, "timed out", sent}); });
+    if (!arrival) return;
+    to.at(*arrival, [=, this, &from, &to, request = std::move(request)] {
+      const bool sent = to.process(replica) != nullptr;
+      to.request(replica, request, [=, this, &from, &to](const std::optional<web::Response>& response) {
+        if (const auto back = crossing(to, from))
+          from.at(*back, [=] { once({response, response ? "" : "no connection", sent}); });
+      });
+    });
+  };
+  return {send, [&from, life](std::function<void()> task) {
+            from.at(from.now(), [life, task = std::move(task)] { life.expired() ? void() : task(); });
+          }};
+}
+
+}  // namespace fabric::lab

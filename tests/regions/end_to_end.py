@@ -1,0 +1,91 @@
+"""Three regions as real processes, under one `fabric up`."""
+import json
+import os
+import signal
+import socket
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from running_plant import FABRIC, RunningPlant, claim_ports, print_logs, wait_until
+
+COMPASS = Path(__file__).with_name("compass.toml")
+
+
+class RunningRegions(RunningPlant):
+    """Its clocks and logs are in each region's folder."""
+
+    def __init__(self) -> None:
+        self.options = ()
+        self.plant_file = COMPASS
+        self.folder = tempfile.TemporaryDirectory()
+        self.dir = Path(self.folder.name)
+        self.claim = socket.socket(socket.AF_UNIX)
+        self.base_port = claim_ports(self.claim)
+
+    def play(self) -> None:
+        assert self.start(self.base_port)
+        listed = json.loads((self.dir / "plant.json").read_text())["processes"]
+        self.processes = {each["name"]: each for each in listed}
+        self.url = self.processes["east-reg1"]["url"]
+
+    def stop(self) -> None:
+        for region in "east", "west", "north":
+            print_logs(self.dir / region)
+        super().stop()
+
+
+class EndToEnd(unittest.TestCase):
+    def test_check_goes_through_every_region(self) -> None:
+        checked = subprocess.run([FABRIC, "check", COMPASS, "--json"], capture_output=True, text=True)
+        self.assertEqual(checked.returncode, 0, checked.stdout + checked.stderr)
+        self.assertEqual([json.loads(line)["region"] for line in checked.stdout.splitlines()], ["east", "west", "north"])
+        with tempfile.NamedTemporaryFile("w", suffix=".toml") as twice:
+            twice.write(COMPASS.read_text().replace("{region}-mon", "mon"))
+            twice.flush()
+            checked = subprocess.run([FABRIC, "check", twice.name], capture_output=True, text=True)
+        self.assertIn('two regions have a destination called "mon1"', checked.stderr)
+
+    def test_one_plant_that_outlives_a_region_and_a_restart(self) -> None:
+        plant = RunningRegions()
+        self.addCleanup(plant.stop)
+        plant.play()
+        self.assertEqual(len(plant.processes), 19)
+
+        def plays(destination: str, source: str) -> None:
+            def takes() -> bool:  # a tie line may still be coming up
+                routes = [{"destination": destination, "source": source}]
+                return bool(plant.post({"routes": routes})[1]["outcome"] == "accepted")
+
+            wait_until(takes, f"{destination} takes {source}")
+            plant.wait_for(destination, video=source, audio=source)
+
+        plays("east-mon1", "west-cam2")
+        plays("west-mon1", "north-cam3")
+        self.assertEqual(len(plant.get("/api/v1/sources")), 18)
+        self.assertIn("north-mon6", plant.fabric("status").stdout)
+        exported = plant.fabric("export", "--json", "--dir", str(plant.dir / "east")).stdout
+        self.assertEqual(len(json.loads(exported)["routes"]), 6)
+        self.assertIn("only be asked of one region", plant.fabric("history").stderr)
+        wait_until(lambda: "west-mon1" in plant.fabric("history", "--dir", str(plant.dir / "west")).stdout, "it is on record")
+
+        for each in plant.processes.values():
+            if each["region"] == "west":
+                os.kill(each["pid"], signal.SIGKILL)
+        plays("east-mon2", "east-cam5")
+        for listing in "destinations", "nodes":
+            rows = [row for row in plant.get(f"/api/v1/{listing}") if row["region"] == "west"]
+            self.assertEqual({row["status"] for row in rows}, {"stale"})
+        status, _ = plant.call("POST", "/api/v1/salvos", {"routes": [{"destination": "west-mon2", "source": "west-cam1"}]})
+        self.assertIn(status, (503, 504))
+
+        plant.up.terminate()
+        plant.up.wait()
+        plant.play()
+        plant.wait_for("east-mon1", video="west-cam2")
+        plant.wait_for("west-mon1", video="north-cam3")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,284 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "lab/sim/federation.h"
+#include "mesh/station.h"
+#include "plant/timing.h"
+#include "tests/regions/compass.h"
+
+namespace fabric::lab {
+namespace {
+
+namespace json = boost::json;
+using testing::HasSubstr;
+
+struct Answer {
+  int status = 0;
+  json::value body;
+  Nanos took{0};
+
+  std::string text(std::string_view pointer) const {
+    return json::value_to<std::string>(body.at_pointer(pointer));
+  }
+};
+
+class Running : public testing::Test {
+ protected:
+  void build(const Edits& edits = {}) {
+    for (const char* region : {"east", "west", "north"}) {
+      const auto start = [this](const Plant& plant, ProcessId id, Io& io, LocalTime now,
+                                const RoleOptions& options) {
+        RunningRole role = start_role(plant, id, io, now, options);
+        stations_[plant.processes[id].name] = {&dynamic_cast<Station&>(*role.machine), &io};
+        return role;
+      };
+      federation_.add(worlds_.emplace_back(plants_.emplace_back(compass(region, edits)), 1,
+                                           TrueTime{1'800'000'000s}, start));
+    }
+  }
+
+  void start(std::size_t region) {
+    for (const ProcessId id : present(plants_[region].processes)) worlds_[region].start(id);
+  }
+
+  void play(const Edits& edits = {}) {
+    build(edits);
+    for (std::size_t region = 0; region < worlds_.size(); ++region) start(region);
+    run(6s);
+  }
+
+  void run(Nanos time) { federation_.run_until(worlds_[0].now() + time); }
+
+  std::pair<Simulation*, ProcessId> find(const std::string& name) {
+    for (Simulation& world : worlds_) {
+      const auto* found = world.plant().process_ids.find(name);
+      if (found != world.plant().process_ids.end() && !world.plant().processes[found->second].remote)
+        return {&world, found->second};
+    }
+    throw std::logic_error("no process is " + name);
+  }
+
+  void cut_off_east(Nanos time) {
+    for (Simulation& world : worlds_) {
+      Fault cut{.kind = FaultKind::link_cut, .start = world.now(), .end = world.now() + time};
+      for (ProcessId id = 0; id < world.plant().processes.size(); ++id)
+        (world.plant().processes[id].region == 0 ? cut.targets : cut.peers).push_back(id);
+      if (!cut.targets.empty()) world.inject(cut);
+    }
+  }
+
+  Answer ask(const std::string& via, const web::Request& request) {
+    const auto [world, id] = find(via);
+    const TrueTime asked = world->now();
+    std::optional<Answer> answer;
+    world->request(id, request, [&, world = world](const std::optional<web::Response>& response) {
+      answer =
+          response ? Answer{response->status, json::parse(response->body), world->now() - asked} : Answer{};
+    });
+    while (!answer) run(1ms);
+    return answer.value_or(Answer{});
+  }
+
+  Answer take(const std::string& via, const std::string& destination, const std::string& source,
+              std::string id = {}) {
+    if (id.empty()) id = std::to_string(++takes_);
+    return ask(via, {"POST", "/api/v1/salvos",
+                     fmt::format(R"({{"id": "{}", "routes": [{{"destination": "{}", "source": "{}"}}]}})", id,
+                                 destination, source)});
+  }
+
+  void expect_playing(const std::string& via, const std::string& destination, const std::string& source) {
+    const Answer shown = ask(via, {"GET", "/api/v1/destinations/" + destination});
+    EXPECT_EQ(shown.text("/status"), "live") << shown.body;
+    EXPECT_EQ(shown.text("/active/video"), source);
+    EXPECT_EQ(shown.text("/protection"), "both");
+  }
+
+  std::map<std::string, int> tally(const std::string& via, const std::string& list) {
+    std::map<std::string, int> counts;
+    for (const Answer answer = ask(via, {"GET", "/api/v1/" + list});
+         const json::value& row : answer.body.as_array())
+      ++counts[fmt::format("{} {}", row.at("region").as_string().c_str(),
+                           row.at("status").as_string().c_str())];
+    return counts;
+  }
+
+  // Ahead of true time.
+  Nanos lead_of(const std::string& process) {
+    const auto [station, io] = stations_.at(process);
+    const LocalTime reading{worlds_[0].now().time_since_epoch()};
+    return station->clock().plant_time(reading).time_since_epoch() -
+           io->true_time(reading).time_since_epoch();
+  }
+
+  std::deque<Plant> plants_;
+  Federation federation_;
+  std::deque<Simulation> worlds_;
+  std::map<std::string, std::pair<const Station*, const Io*>> stations_;
+  int takes_ = 0;
+};
+
+using Tally = std::map<std::string, int>;
+
+const Edits::value_type kWanderingClocks{
+    "lists.plane", R"(defaults.process.clock = { max_offset = "5ms", max_drift_ppm = 20 }
+lists.plane)"};
+
+TEST_F(Running, AllRegionsKeepOneTimeAndFindItAgainAfterACut) {
+  play({kWanderingClocks});
+  const auto expect_one_time = [&] {
+    for (const char* node : {"west-in", "north-in"})
+      EXPECT_LT(abs(lead_of(node) - lead_of("east-in")), 10us) << node;
+  };
+  expect_one_time();
+  cut_off_east(30s);
+  run(40s);
+  expect_one_time();
+}
+
+TEST_F(Running, ARegionThatStartsLaterTakesThePlantsTime) {
+  build({kWanderingClocks});
+  start(1);
+  start(2);
+  run(8s);
+  const Nanos before = lead_of("west-in");
+  start(0);
+  run(8s);
+  EXPECT_LT(abs(lead_of("west-in") - before), 200us);  // as its own leader drifts
+  EXPECT_LT(abs(lead_of("east-in") - lead_of("west-in")), 10us);
+}
+
+TEST_F(Running, ATieLineCarriesAFlowOnceAndIsNeverOverbooked) {
+  play();
+  for (const char* destination : {"east-mon1", "east-mon2", "east-mon3"})
+    ASSERT_EQ(take("east-reg1", destination, "west-cam1").status, 201);
+  ASSERT_EQ(take("east-reg1", "east-mon4", "west-cam2").status, 201);
+  ASSERT_EQ(take("east-reg2", "east-mon5", "west-cam3").status, 201);
+  EXPECT_THAT(take("east-reg3", "east-mon6", "west-cam4").text("/routes/0/reason"),
+              HasSubstr(R"(the link from "west-red" to "east-red" lacks capacity)"));
+  EXPECT_EQ(take("west-reg1", "west-mon1", "east-cam1").status, 201);  // the other way is the west's
+  run(2s);
+  expect_playing("east-reg1", "east-mon3", "west-cam1");
+
+  const Plant& west = plants_[1];
+  const std::vector<Port>& ports = west.processes[west.process_ids.at("west-red")].ports;
+  const PortId tie = std::ranges::find(ports, west.process_ids.at("east-red"), &Port::peer) - ports.begin();
+  const std::uint64_t before = stations_.at("west-red").first->bytes_sent(tie);
+  run(1s);
+  const std::uint64_t bits = 8 * (stations_.at("west-red").first->bytes_sent(tie) - before);
+  const std::int64_t camera = trunk_bit_rate(west.flows[0].format) + trunk_bit_rate(west.flows[1].format);
+  EXPECT_GT(bits, 2 * camera);
+  EXPECT_LE(bits, 3 * camera);
+}
+
+TEST_F(Running, ARegionThatIsCutOffSwitchesItsOwnAndCatchesUp) {
+  play();
+  ASSERT_EQ(take("east-reg1", "east-mon1", "west-cam1").status, 201);
+  run(1s);
+  cut_off_east(20s);
+  run(3s);
+  const Answer own = take("east-reg1", "east-mon2", "east-cam5");
+  EXPECT_EQ(own.status, 201);
+  EXPECT_LT(own.took, 40ms);
+  EXPECT_THAT(take("east-reg1", "east-mon3", "west-cam2").text("/routes/0/reason"),
+              HasSubstr(R"(the region "west" is out of reach)"));
+  run(1s);
+  EXPECT_EQ(tally("east-reg2", "destinations"),
+            (Tally{{"east live", 5}, {"east marked", 1}, {"north stale", 6}, {"west stale", 6}}));
+  run(20s);
+  expect_playing("west-reg1", "east-mon1", "west-cam1");
+  expect_playing("west-reg1", "east-mon2", "east-cam5");
+}
+
+TEST_F(Running, AnyReplicaTakesLooksUpAndCancels) {
+  play();
+  const Answer taken = take("east-reg2", "WEST-mon1", "north-cam2", "far");
+  EXPECT_EQ(taken.status, 201) << taken.body;
+  EXPECT_EQ(take("west-reg3", "WEST-mon1", "north-cam2", "far").status, 200);  // a resend
+  EXPECT_EQ(ask("north-reg", {"GET", "/api/v1/salvos/far"}).body.at("frame"), taken.body.at("frame"));
+  EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/salvos/never"}).status, 404);
+
+  const std::string cue = fmt::format(
+      R"({{"id": "cue", "frame": {}, "routes": [{{"destination": "west-mon1", "source": "west-cam4"}}]}})",
+      taken.body.at("frame").as_int64() + 100);
+  EXPECT_EQ(ask("east-reg1", {"POST", "/api/v1/salvos", cue}).status, 201);
+  EXPECT_EQ(ask("north-reg", {"DELETE", "/api/v1/salvos/cue"}).text("/routes/0/state"), "cancelled");
+  run(6s);
+  expect_playing("east-reg3", "west-mon1", "north-cam2");
+}
+
+TEST_F(Running, ARequestGoesOnToTheNextReplicaOfItsRegion) {
+  play();
+  const auto [world, id] = find("west-reg1");
+  world->kill(id, false);
+  run(1s);
+  EXPECT_EQ(take("east-reg1", "west-mon1", "west-cam2").status, 201);
+}
+
+TEST_F(Running, ListsHaveEveryRegionOnceAndOneOutOfReachIsStale) {
+  play();
+  EXPECT_EQ(tally("west-reg1", "destinations"),
+            (Tally{{"east live", 6}, {"north live", 6}, {"west live", 6}}));
+  EXPECT_EQ(tally("west-reg1", "sources"),
+            (Tally{{"east present", 6}, {"north present", 6}, {"west present", 6}}));
+  cut_off_east(60s);
+  EXPECT_EQ(tally("west-reg1", "nodes"), (Tally{{"east stale", 7}, {"north alive", 5}, {"west alive", 7}}));
+  EXPECT_EQ(tally("west-reg1", "sources?name=*cam1"),
+            (Tally{{"east unknown", 1}, {"north present", 1}, {"west present", 1}}));
+  EXPECT_EQ(tally("west-reg1", "destinations?status=live"), (Tally{{"north live", 6}, {"west live", 6}}));
+  EXPECT_EQ(tally("west-reg1", "destinations?status=stale&node=east-*"), (Tally{{"east stale", 6}}));
+}
+
+TEST_F(Running, WhatARegionOutOfReachMayHoldIsNeverDenied) {
+  play();
+  ASSERT_EQ(take("west-reg1", "east-mon1", "east-cam2", "before").status, 201);
+  cut_off_east(60s);
+  EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/salvos/before"}).text("/outcome"), "unknown");
+  const Answer refused = take("west-reg1", "east-mon1", "east-cam3");
+  EXPECT_EQ(refused.status, 503);
+  EXPECT_THAT(refused.text("/reason"), HasSubstr(R"(the region "east" cannot be reached)"));
+}
+
+TEST_F(Running, ATakeWhoseAnswerIsLostIsUnknown) {
+  play();
+  worlds_[0].at(worlds_[0].now() + 10ms, [&] { cut_off_east(60s); });
+  EXPECT_EQ(take("west-reg1", "east-mon1", "east-cam3").status, 504);
+  expect_playing("east-reg1", "east-mon1", "east-cam3");
+}
+
+TEST_F(Running, WhatIsNotBuiltIsRefused) {
+  play();
+  const Answer across = ask("east-reg1", {"POST", "/api/v1/salvos", R"({"routes": [
+      {"destination": "east-mon1", "source": "east-cam2"}, {"destination": "west-mon1", "source": "east-cam2"}]})"});
+  EXPECT_THAT(across.text("/error"), HasSubstr("cannot yet span regions"));
+  EXPECT_THAT(take("east-reg1", "east-mon1", "north-cam1").text("/routes/0/reason"),
+              HasSubstr("does not import"));
+  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/locks", "", {{"fabric-region", "*"}}}).status, 400);
+  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/locks", "", {{"fabric-region", "south"}}}).status, 404);
+  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/locks", "", {{"fabric-region", "west"}}}).status, 200);
+  run(1s);
+  expect_playing("east-reg1", "east-mon1", "east-cam1");
+}
+
+TEST_F(Running, ADrainIsNotCalledSafeForOtherRegions) {
+  play();
+  EXPECT_THAT(ask("east-reg1", {"GET", "/api/v1/nodes/east-red/drain"}).text("/reason"),
+              HasSubstr("other regions"));
+  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/nodes/east-reg2/drain"}).body.at("possible"), true);
+  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/nodes/west-red/drain"}).status, 404);
+}
+
+TEST_F(Running, AnotherSitesPageCannotReachAnotherRegion) {
+  play();
+  const web::Headers headers{{"origin", "http://elsewhere.example"}, {"host", "127.0.0.1:7000"}};
+  EXPECT_EQ(
+      ask("east-reg1", {"POST", "/api/v1/salvos",
+                        R"({"routes": [{"destination": "west-mon1", "source": "west-cam2"}]})", headers})
+          .status,
+      403);
+}
+
+}  // namespace
+}  // namespace fabric::lab
