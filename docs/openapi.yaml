@@ -5,7 +5,7 @@ info:
   description: >
     Salvos and status of a live-production routing fabric. Every replica serves all of this. Routers and nodes
     serve /api/v1, /metrics, /healthz, /readyz, and GET of /api/v1/admin/plant and its lineage.
-    docs/api.md explains the meanings.
+    docs/api.md explains the meanings, and docs/regions.md the header Fabric-Region.
 paths:
   /api/v1:
     get:
@@ -1065,6 +1065,8 @@ components:
       additionalProperties: false
       required: [name, rate, frame, time, confirmed, revision, sources, destinations]
       properties:
+        region: {type: string, description: "The one that answers, and that the counts are of"}
+        regions: {type: array, items: {type: string}}
         name: {type: string}
         rate:
           type: object
@@ -1094,6 +1096,7 @@ components:
         name: {type: string}
         label: {type: string}
         node: {type: string}
+        region: {type: string}
         site: {type: string}
         wanted: {$ref: "#/components/schemas/Levels"}
         active: {$ref: "#/components/schemas/Levels"}
@@ -1140,9 +1143,11 @@ components:
         name: {type: string}
         label: {type: string}
         node: {type: string}
+        region: {type: string}
         site: {type: string}
         levels: {type: array, items: {type: string}}
         status: {enum: [present, absent, unknown]}
+        reason: {type: string, description: Only while its region cannot be reached}
         number: {type: integer, description: "By which panels know it, from 1. Only in a plant with panels or tally"}
         tally: {enum: [red, green, amber], description: "From the mixer, while a lamp is lit. Amber is red and green together"}
         tally_remembered: {const: true, description: "The mixer has not repeated it since every replica restarted"}
@@ -1153,8 +1158,10 @@ components:
       properties:
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
+        region: {type: string}
         site: {type: string}
         status: {enum: [alive, stale]}
+        reason: {type: string, description: Only while its region cannot be reached}
         leader: {type: boolean}
         version: {type: string, description: "Of the program, as the process last reported it"}
         drain: {enum: [draining, drained]}
