@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "plant/load.h"
+#include "plant/patterns.h"
 #include "web/api/json_text.h"
-#include "web/api/patterns.h"
 
 namespace fabric::regions {
 namespace {
@@ -20,14 +20,14 @@ std::string_view rows_in(const web::Response& list) {
 void write_stale_rows(api::JsonText& json, const Plant& plant, RegionNumber region, Listed listed,
                       const api::Call& call, const std::string& reason) {
   const auto patterns = [&](std::string_view key) {
-    return call.find(key) ? api::split_patterns(*call.find(key)) : api::Patterns();
+    return call.find(key) ? split_patterns(*call.find(key)) : Patterns();
   };
   const std::string status = listed == Listed::sources ? "unknown" : "stale";
-  if (!api::matches_any(patterns("status"), status)) return;
+  if (!matches_any(patterns("status"), status)) return;
   const std::array wanted{patterns("name"), patterns("node"), patterns("site")};
   const auto open_row = [&](const std::string& name, const Process& process) {
-    if (!api::matches_any(wanted[0], name) || !api::matches_any(wanted[1], process.name) ||
-        !api::matches_any(wanted[2], process.site))
+    if (!matches_any(wanted[0], name) || !matches_any(wanted[1], process.name) ||
+        !matches_any(wanted[2], process.site))
       return false;
     json.open('{').key("name").text(name).key("site").text(process.site);
     json.key("region")
