@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""What one process costs to start, as Larkspurs are added as regions. Only that process runs: regions.py [RUNS]."""
+"""What one process costs to start, alone, as Larkspurs are added as regions: regions.py [RUNS]."""
 import contextlib
 import re
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -25,7 +24,7 @@ def torus(cameras: int) -> str:
             f'[[link]]\neach = "plane"\na = "r{number + 1:03}-core-{{plane}}1"\n'
             f'b = "{{{near[0]},{near[1]}}}-core-{{plane}}1"\nplane = "{{plane}}"\ndelay = "2ms"\n'
         )
-    return "\n".join([*parts, text[text.index("# The cores.") :]])
+    return "\n".join([*parts, text.partition("# The cores.")[2]])
 
 
 def cost(text: str, role: str, name: str) -> tuple[float, float, float]:
@@ -35,7 +34,7 @@ def cost(text: str, role: str, name: str) -> tuple[float, float, float]:
         plant.write_text(text)
         which = ["--region", "r001", "--name", f"r001-{name}"] if "[[region]]" in text else ["--name", name]
         command = [BUILD / "fabric", role, plant, "--dir", folder, "--base-port", BASE_PORT, "--no-real-time"]
-        with log.open("w") as output, started([*command, *which], stderr=output, stdout=subprocess.DEVNULL) as process:
+        with log.open("w") as output, started([*command, *which], stderr=output, stdout=output) as process:
 
             def answers() -> bool:
                 assert process.poll() is None, log.read_text()
@@ -67,7 +66,8 @@ def main() -> None:
         for title, text in plants.items():
             prefix = "r01-" if "r{01..10}" in text else ""
             costs = [(role, *cost(text, role, prefix + name)) for role, name in PROCESSES]
-            print(f"{title:36}", *(f"{role} {ms:4.0f} ms {now:4.0f}/{peak:3.0f} MiB" for role, ms, now, peak in costs), sep="  ")
+            cells = [f"{role} {ms:4.0f} ms {now:4.0f}/{peak:3.0f} MiB" for role, ms, now, peak in costs]
+            print(f"{title:36}", *cells, sep="  ")
 
 
 if __name__ == "__main__":

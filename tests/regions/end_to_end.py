@@ -40,7 +40,8 @@ class EndToEnd(unittest.TestCase):
     def test_check_goes_through_every_region(self) -> None:
         checked = subprocess.run([FABRIC, "check", COMPASS, "--json"], capture_output=True, text=True)
         self.assertEqual(checked.returncode, 0, checked.stdout + checked.stderr)
-        self.assertEqual([json.loads(line)["region"] for line in checked.stdout.splitlines()], ["east", "west", "north"])
+        regions = [json.loads(line)["region"] for line in checked.stdout.splitlines()]
+        self.assertEqual(regions, ["east", "west", "north"])
         with tempfile.NamedTemporaryFile("w", suffix=".toml") as twice:
             twice.write(COMPASS.read_text().replace("{region}-mon", "mon"))
             twice.flush()
@@ -68,7 +69,7 @@ class EndToEnd(unittest.TestCase):
         exported = plant.fabric("export", "--json", "--dir", str(plant.dir / "east")).stdout
         self.assertEqual(len(json.loads(exported)["routes"]), 6)
         self.assertIn("only be asked of one region", plant.fabric("history").stderr)
-        wait_until(lambda: "west-mon1" in plant.fabric("history", "--dir", str(plant.dir / "west")).stdout, "it is on record")
+        self.assertIn("west-mon1", plant.fabric("history", "--dir", str(plant.dir / "west")).stdout)
 
         for each in plant.processes.values():
             if each["region"] == "west":
@@ -77,8 +78,8 @@ class EndToEnd(unittest.TestCase):
         for listing in "destinations", "nodes":
             rows = [row for row in plant.get(f"/api/v1/{listing}") if row["region"] == "west"]
             self.assertEqual({row["status"] for row in rows}, {"stale"})
-        status, _ = plant.call("POST", "/api/v1/salvos", {"routes": [{"destination": "west-mon2", "source": "west-cam1"}]})
-        self.assertIn(status, (503, 504))
+        routes = [{"destination": "west-mon2", "source": "west-cam1"}]
+        self.assertIn(plant.call("POST", "/api/v1/salvos", {"routes": routes})[0], (503, 504))
 
         plant.up.terminate()
         plant.up.wait()

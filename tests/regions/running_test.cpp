@@ -199,6 +199,7 @@ TEST_F(Running, AnyReplicaTakesLooksUpAndCancels) {
   EXPECT_EQ(take("west-reg3", "WEST-mon1", "north-cam2", "far").status, 200);  // a resend
   EXPECT_EQ(ask("north-reg", {"GET", "/api/v1/salvos/far"}).body.at("frame"), taken.body.at("frame"));
   EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/salvos/never"}).status, 404);
+  EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/salvos/never", "", {{"from", "\xFF"}}}).status, 400);
 
   const std::string cue = fmt::format(
       R"({{"id": "cue", "frame": {}, "routes": [{{"destination": "west-mon1", "source": "west-cam4"}}]}})",

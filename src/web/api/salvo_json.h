@@ -38,6 +38,8 @@ bool read_query_flag(const Call& call, const std::string& key);
 // The query's "limit", from 1 to `most`. Throws BadRequest.
 std::size_t read_query_limit(const Call& call, std::size_t usual, std::size_t most);
 
+inline constexpr std::size_t kMaxWhoBytes = 64;  // of a From header
+
 // For the record: the client's address, and whose token it has, or else its token's rank and the name that it
 // gives in a From header.
 std::string who_asks(const web::Request& request);

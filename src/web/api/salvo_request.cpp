@@ -23,7 +23,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::size_t kMaxWhoBytes = 64;
 constexpr int kMaxSuggestions = 8;  // each visits every name, while other requests wait
 constexpr std::int64_t kLastSecond = std::int64_t{1} << 33;  // in 2242: nanoseconds still fit 64 bits
 

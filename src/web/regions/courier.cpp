@@ -36,7 +36,9 @@ void Courier::send(RegionNumber to, web::Request request, bool repeatable, Trans
     if (const auto found = request.headers.find(name); found != request.headers.end())
       passed.headers.insert(*found);
   }
-  passed.headers["from"] = api::who_asks(request);
+  // The other region adds this replica's address, and has no more room for a name than this one.
+  const std::string who = api::who_asks(request);
+  passed.headers["from"] = who.size() <= api::kMaxWhoBytes ? who : request.headers["from"];
   passed.headers[kRegionHeader] = region_->all[to].name;
   try_next(
       std::make_shared<Errand>(Errand{to, std::move(passed), repeatable, std::move(done), favourites_[to]}));

@@ -5,6 +5,7 @@
 #include "plant/load.h"
 #include "plant/patterns.h"
 #include "web/api/json_text.h"
+#include "web/http/error.h"
 
 namespace fabric::regions {
 namespace {
@@ -66,7 +67,7 @@ std::string out_of_reach(const Plant& plant, RegionNumber region, const http::Re
 }
 
 web::Response join_lists(const Plant& plant, Listed listed, const api::Call& call, web::Response own,
-                         std::span<const http::Result> answers) {
+                         std::span<const http::Result> answers) try {
   if (own.status != 200) return own;
   api::JsonText json;
   json.open('[');
@@ -81,6 +82,8 @@ web::Response join_lists(const Plant& plant, Listed listed, const api::Call& cal
   own.body = json.close(']').finish().body;
   own.shared_body.reset();
   return own;
+} catch (const PlantError& error) {  // in the entries of a region that could not start either
+  return http::error_response(500, error.what());
 }
 
 }  // namespace fabric::regions

@@ -8,6 +8,7 @@
 #include "plant/names.h"
 #include "web/api/json_text.h"
 #include "web/api/origins.h"
+#include "web/api/salvo_json.h"
 #include "web/http/error.h"
 #include "web/http/server.h"
 #include "web/regions/lists.h"
@@ -222,6 +223,7 @@ web::Handler for_whole_plant(const Plant& plant, Transport transport, web::Handl
     const auto header = request.headers.find(kRegionHeader);
     const std::string region = header == request.headers.end() ? "" : header->second;
     try {
+      api::who_asks(request);  // so that a bad name is refused here, and not once it is to be passed on
       if (!region.empty() && region != kEveryRegion)
         return front->pass_to(front->number_of(region), std::move(request), reply);
       if (router.takes(request)) return router(std::move(request), reply);

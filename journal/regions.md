@@ -1,0 +1,98 @@
+# Regions
+
+## The problem
+
+One registry, one map of links and one table of flows reached every process. On real machines, ten Larkspurs with almost no media never came up whole ([where the time goes](where-the-time-goes.md)),
+and the ids stop at 37. Distance meets the same limit sooner: with a replica on each of three continents, a take within one building waits about 150 ms for one abroad, and stops when the building is cut off.
+
+Two things were asked of any design. A plant that names no region must pay nothing, and no process may hold a table of the whole plant's flows or processes.
+
+## Options
+
+Only the last was built. The figures for the others are counts.
+
+| Option | At a hundred Larkspurs | New code | Verdict |
+|---|---|---|---|
+| Split the registry, and keep one numbering and one mesh | 720,000 flows and 11,100 processes in every process, past both limits of the ids | least | It only moves the failure |
+| Ids of a region and a number, everywhere | sparse tables | every table that is indexed by an id, in every role | A look-up more on each packet, also with no regions |
+| A pool of tie-line inputs, given a source at each take, as spare inputs are | any source, with no table | a second commit, in the source's region, before a cold take can fetch; tags, history and the as-run log must name what the input carried | A round trip more, and a take would depend on another region's log |
+| **Each process derives its own region's plant, with what that imports. Tie lines translate** | grows with the imports | about 2,100 lines, three quarters of them in new files, nearly all in new files | Chosen. The registry, mesh and node hardly know of it |
+
+## The design
+
+**The view** (`plant/region.h`). `Division` sorts the file's entries by region without reading them. The region's own are read by today's readers, and get today's dense ids. Then, for each region that it has tie lines to,
+`read_ties` reads that one's topology and sources, and appends the imported sources with the processes on their shortest ways to the tie lines. Those are `remote` rows: real names, links and delays, so admission,
+transit, hurries and slots work unchanged. `present()` skips them, which keeps them out of every list, quorum and wait. One stand-in router for each region would have been smaller, but loses each source's own transit and clock.
+
+**Tie lines** (`mesh/tie_lines.h`). Each end sends by its own ids, and the receiver translates: media labels in place, and the streams in control messages. A numbering for the tie line itself would have meant copying each big picture that fans
+out to one. Each control message carries a digest of what may cross, in place of the edition, so two regions talk whenever they agree on that much. Link state, strain and testimony stop at the border.
+Each end judges the line by its own hellos.
+
+**Capacity.** No flow passes through a third region, or leaves one and returns. So each direction of a tie line has one user, the region that it leads to, whose admission books it like any link. No lease is needed.
+Inside the source's region, each way toward a border starts with a fixed load, `Region::lent`: the lesser of the exports that may cross it and the tie lines' capacity. That counts a flow twice if it is also played at home.
+
+**The timetable** is set before the imports are added, so a region's own media keeps its slots whatever it is tied to. Imported media joins the next slot.
+
+**Time.** PTP runs over tie lines as over any link, so there is one root and one tenure, and bounds from two regions add up as they always did. Adverts give a root or leader by a plant-wide number.
+The first plan translated ids at the border. But two roots of one age are told apart by that id, and each region would have preferred its own for ever.
+Requiring host clocks everywhere would have been simpler still, but a region whose daemon fails would then drift off with nothing to follow. [Two clocks across a tie line](bugs/two-clocks-and-regions.md) need host clocks for now.
+
+**One plant to operate** (`web/regions`). A replica passes a request to its destination's region over HTTP, so regions share no control protocol and no edition. It finds that region from the file's name patterns, and expands one only when a
+name begins as it does. Lists are joined from each region's own. A region that does not answer has its rows made from the file, as `stale`.
+
+**The lab** runs one simulation, judge and set of clients for each region, each on that region's view, so no rule of the judge had to change but two: it does not look for remote processes in a region's list of nodes, nor count the way to them as a replica's.
+`Federation` steps the simulations together. Each region's drill is a thread, and `Company` lets one run at a time, which left the drill's own code nearly as it was.
+
+## Figures
+
+With no region, 16 simulated drills (clocks, editions, failover, hand-over and kernels, 20 s each) gave the same report as before, to the last figure but the simulator's own cost.
+
+One process started alone (`bench/regions.py`, Clang at -O1, on a busy machine, two runs). It is CPU milliseconds until it answers, and then resident MiB. A router's peak is in brackets.
+
+| Plant | Replica | Border router | Node |
+|---|---|---|---|
+| one Larkspur | 52 to 66; 31 | 37 to 38; 22 (23) | 49 to 70; 33 |
+| ten, under one registry | 320 to 403; 113 to 117 | 312 to 329; 36 (77) | 338 to 360; 47 |
+| ten regions, all tied, a tenth imported | 119 to 126; 37 | 127 to 144; 25 (28) | 131 to 147; 35 |
+| the same, all imported | 168 to 209; 57 | 150 to 166; 35 (44) | 209 to 228; 45 |
+| a hundred, each tied to four, a tenth imported | 143 to 144; 35 | 105 to 146; 24 (34) | 130 to 159; 34 |
+| the same, all imported | 159 to 196; 44 | 151 to 173; 28 (40) | 185 to 189; 39 |
+
+Memory is within twice one Larkspur's. **Start time is not: it is two to four times.** The profile is flat: sorting every entry of the file, and reading each neighbour whole. Control traffic was not measured.
+
+Three hubs, 60 to 90 ms apart there and back, simulated on ten seeds of each drill. No take failed, and no frame was lost without a cause.
+
+| Drill | Takes | Median, by region and seed | Slowest |
+|---|---|---|---|
+| `three-hubs-apart`: a hub's own sources, while two hubs are cut off in turn | 2,458 single, 720 salvos | 14 to 22 ms | 29 ms |
+| `three-hubs`: any hub's, while a tie line, a border router and a leader are lost | 1,665 single, 472 salvos | 15 to 39 ms, or 83 to 113 if cold | 121 ms |
+
+Neither has breakaways. The first did at the start, and that run is now the test of the mute on rejoining. A cold take costs the tie line's round trip, since no head start crosses it.
+
+## A salvo across regions
+
+This is designed and modelled (`models/regions.pml`), and not built. Until it is, such a salvo is refused.
+
+Its **home** is the first region in the file that has one of its destinations, so that a resend through any replica meets the same log.
+
+1. The home's leader sends each region its part. Nothing is logged at home yet.
+2. Each region checks its part, and logs it as **held** while its nodes fetch. A held part has no frame, never fires by itself, and stands in no later take's way. Its media and capacity are kept until a stated frame, about three round trips on.
+3. Once that has committed and its nodes are ready, the region **votes**, with the soonest frame that it could pick and the last that it holds.
+4. The home logs the **decision**: the latest of those frames plus the way back, with the regions that have voted. With `require: all` it logs an abort unless all have. The client is answered when this commits.
+5. Every replica at home sends the decision until each region has logged it. Each then gives its part that frame.
+
+That is a round trip and a half, two commits and the fetch. A fetch over the longest tie line is another round trip, but starts at step 2, so the worst case is about 2.5 round trips, and 1.5 if the sources are near or warm.
+Starting the fetch at home, by the source's region offering the flow, would save half of one.
+
+| A partition, or a region's failure | `require: any` | `require: all` |
+|---|---|---|
+| before its part arrives, or before its vote does | The others cut together. Its routes are rejected with the cause. A part that it holds never fires | Nothing cuts |
+| of the home, before the decision commits | The client gets `unknown`, and a resend starts again. Held parts let their media go. A region that asks about one has the home log an abort | the same |
+| after the decision, before it arrives | The others cut on the frame. It stays wholly old, and cuts on a later frame once it hears, as a cut-off node does. The record says so | the same: all were ready, and no protocol can do better |
+| after it has logged the decision | It cuts on the frame, though cut off | the same |
+
+A cancel goes to the home. Before the decision it is the abort. After it, each region logs it even if the decision has not come, and the answer is `unconfirmed` for those that have not said so.
+A look-up joins the home's decision with each part's record. Undo and saved salvos are salvos, kept at their home.
+
+The model has two regions, two home leaders, crashes, and messages that are lost, late or repeated, in 74,237 states. Each of its six rules, taken out, breaks an assertion.
+The one that matters most beside a region's own salvos is that a held part must not fire at its bound.
