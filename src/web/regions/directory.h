@@ -8,7 +8,7 @@
 
 namespace fabric::regions {
 
-using RegionNumber = std::uint16_t;
+using RegionNumber = std::size_t;  // a place in Region::all
 
 // Any thread may use it.
 class Directory {
