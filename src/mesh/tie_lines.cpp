@@ -83,6 +83,7 @@ void TieLines::translate(PortId port, wire::TrunkMessage& message, Bytes joined)
   keep_translated(*message.mutable_offered(), theirs);
   keep_translated(*message.mutable_resumed(), theirs);
   message.clear_link_states();
+  message.clear_parcels();
   if (message.has_hello()) translate_joined(line, *message.mutable_hello(), joined);
 }
 

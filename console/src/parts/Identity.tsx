@@ -33,6 +33,7 @@ export function Identity(): React.JSX.Element {
         <input
           aria-label="Your name"
           placeholder="Your name"
+          onKeyDown={(event) => event.key === "Enter" && event.currentTarget.blur()}
           title={`On record as ${operator.name}`}
           value={operator.typed}
           onChange={(event) => {
