@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lab/sim/simulation.h"
-#include "web/regions/courier.h"
+#include "web/regions/envoy.h"
 
 namespace fabric::lab {
 

@@ -16,7 +16,7 @@
 #include "plant/units.h"
 #include "web/api/field.h"
 #include "web/api/json_text.h"
-#include "web/regions/courier.h"
+#include "web/regions/envoy.h"
 
 namespace fabric::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "app/launch/timing.h"
-#include "web/regions/courier.h"
+#include "web/regions/envoy.h"
 
 namespace fabric::launch {
 namespace {

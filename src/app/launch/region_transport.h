@@ -1,7 +1,7 @@
 // How a replica on real sockets reaches other regions' replicas.
 #pragma once
 
-#include "web/regions/courier.h"
+#include "web/regions/envoy.h"
 
 namespace fabric::launch {
 

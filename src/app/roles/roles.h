@@ -12,7 +12,7 @@
 #include "web/editions/editions.h"
 #include "web/http/client.h"
 #include "web/nmos_node/staged_file.h"
-#include "web/regions/courier.h"
+#include "web/regions/envoy.h"
 
 namespace fabric {
 

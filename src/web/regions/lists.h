@@ -2,7 +2,7 @@
 #pragma once
 
 #include "web/api/router.h"
-#include "web/regions/courier.h"
+#include "web/regions/envoy.h"
 
 namespace fabric::regions {
 

@@ -46,7 +46,7 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
       : plant_(plant),
         own_(std::move(own)),
         directory_(plant),
-        courier_(std::make_shared<Courier>(plant.region, std::move(transport))) {}
+        envoy_(std::make_shared<Envoy>(plant.region, std::move(transport))) {}
 
   RegionNumber number_of(const std::string& name) const {
     const std::vector<RegionAddress>& all = plant_.region->all;
@@ -79,7 +79,7 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     const boost::json::value id = given != nullptr ? *given : nullptr;
     const bool reads = request.method == "GET";
     const bool repeatable = reads || id.is_string() || request.method == "DELETE";
-    courier_->send(
+    envoy_->send(
         region, std::move(request), repeatable,
         [self = shared_from_this(), region, id, reads, reply = std::move(reply)](http::Result result) {
           // One replica's refusal says nothing of what another, which fell silent, may have done.
@@ -122,7 +122,7 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
   // An id does not say where its salvo is, so one that is not known here is sought everywhere.
   void by_salvo(const Call& call, const web::Reply& reply) {
     answer_here(call.request, [self = shared_from_this(), call, reply](const Build& build) {
-      self->courier_->post([self, call, reply, build] {
+      self->envoy_->post([self, call, reply, build] {
         web::Response own = build();
         if (own.status != 404) return reply(web::Ready{std::move(own)});
         self->seek_salvo(call, own, reply);
@@ -180,7 +180,7 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     round->done = std::move(done);
     for (RegionNumber region = 0; region < count; ++region) {
       if (is_own(region)) continue;
-      courier_->send(region, request, true, [round, region, settles](http::Result result) {
+      envoy_->send(region, request, true, [round, region, settles](http::Result result) {
         std::unique_lock lock(round->mutex);
         if (round->awaited == 0) return;
         round->awaited = settles != nullptr && settles(result) ? 0 : round->awaited - 1;
@@ -195,7 +195,7 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
   const Plant& plant_;
   web::Handler own_;
   Directory directory_;
-  std::shared_ptr<Courier> courier_;
+  std::shared_ptr<Envoy> envoy_;
 };
 
 api::Router routes_of(const std::shared_ptr<WholePlant>& front) {

@@ -1,7 +1,7 @@
 // Lets any replica take requests for any region. docs/regions.md says which are for the whole plant.
 #pragma once
 
-#include "web/regions/courier.h"
+#include "web/regions/envoy.h"
 
 namespace fabric::regions {
 

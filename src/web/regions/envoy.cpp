@@ -1,4 +1,4 @@
-#include "web/regions/courier.h"
+#include "web/regions/envoy.h"
 
 #include "web/api/salvo_json.h"
 
@@ -16,7 +16,7 @@ bool is_final(const web::Response& response) {
 
 }  // namespace
 
-struct Courier::Errand {
+struct Envoy::Errand {
   RegionNumber to = 0;
   web::Request request;
   bool repeatable = false;
@@ -27,10 +27,10 @@ struct Courier::Errand {
   bool in_doubt = false;
 };
 
-Courier::Courier(std::shared_ptr<const Region> region, Transport transport)
+Envoy::Envoy(std::shared_ptr<const Region> region, Transport transport)
     : region_(std::move(region)), transport_(std::move(transport)), favourites_(region_->all.size()) {}
 
-void Courier::send(RegionNumber to, web::Request request, bool repeatable, Transport::Done done) {
+void Envoy::send(RegionNumber to, web::Request request, bool repeatable, Transport::Done done) {
   web::Request passed{request.method, request.target, std::move(request.body)};
   for (const char* name : {"content-type", "accept", "fabric-sent", "fabric-deadline"}) {
     if (const auto found = request.headers.find(name); found != request.headers.end())
@@ -44,7 +44,7 @@ void Courier::send(RegionNumber to, web::Request request, bool repeatable, Trans
       std::make_shared<Errand>(Errand{to, std::move(passed), repeatable, std::move(done), favourites_[to]}));
 }
 
-void Courier::try_next(const std::shared_ptr<Errand>& errand) {
+void Envoy::try_next(const std::shared_ptr<Errand>& errand) {
   const std::size_t count = region_->all[errand->to].replicas.size();
   const std::size_t replica = (errand->first + errand->tries++) % count;
   const bool reads = errand->request.method == "GET";

@@ -22,9 +22,9 @@ struct Transport {
   std::function<void(std::function<void()>)> post;  // off the machine's thread
 };
 
-class Courier : public std::enable_shared_from_this<Courier> {
+class Envoy : public std::enable_shared_from_this<Envoy> {
  public:
-  Courier(std::shared_ptr<const Region> region, Transport transport);
+  Envoy(std::shared_ptr<const Region> region, Transport transport);
 
   // A change that is not `repeatable` goes no further than the first replica that may have seen it. In the
   // result, `sent` says whether any may have acted on it and not said so.
