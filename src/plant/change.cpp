@@ -29,7 +29,7 @@ void number(Ids& ids, const Table& table, const NameIds& known, const std::strin
 // cannot be overlooked.
 auto fixed_fields(const Destination& destination) {
   const auto& [name, label, node, rate, link_offset, planes, removed, levels, first_route, pruned_of_several,
-               stated_offset, offset_changes, tolerance] = destination;
+               stated_offset, offset_changes, tolerance, unaligned_levels] = destination;
   return std::tie(rate, planes, tolerance);
 }
 
@@ -216,6 +216,7 @@ void compare_processes(const Plant& running, const Plant& next, std::vector<std:
     const char* what = was.role != is.role                                            ? "role"
                        : was.host != is.host                                          ? "host"
                        : was.address != is.address || was.interfaces != is.interfaces ? "address"
+                       : was.dials != is.dials                                        ? "way of joining"
                        : was.first_port != is.first_port                              ? "port"
                        : was.ring_layout != is.ring_layout                            ? "ring_layout"
                        : was.clock != is.clock                                        ? "clock"

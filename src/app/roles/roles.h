@@ -16,6 +16,10 @@
 
 namespace fabric {
 
+namespace api {
+class Router;
+}
+
 namespace log {
 class Storage;
 }
@@ -38,8 +42,9 @@ struct RoleOptions {
   editions::Hooks hooks;
   nmos_node::StagedFile staged_file;
   clock::RoundTripDisk round_trips;
-  AiredDisk aired;                        // of a node
-  regions::Transport other_regions = {};  // of a replica, in a plant with regions
+  AiredDisk aired;                                                  // of a node
+  std::function<void(api::Router&, const Plant&)> add_routes = {};  // to a replica's API, for each edition
+  regions::Transport other_regions = {};                            // of a replica, in a plant with regions
 };
 
 struct RunningRole {

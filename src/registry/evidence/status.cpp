@@ -7,7 +7,9 @@
 #include "clock/stamp.h"
 #include "control/timing.h"
 #include "control/version.h"
+#include "plant/in_step.h"
 #include "plant/text.h"
+#include "registry/evidence/isolation.h"
 
 namespace fabric {
 namespace {
@@ -59,7 +61,8 @@ Nanos StatusSnapshot::bound_by(ProcessId node, Plane plane) const {
 
 bool StatusSnapshot::would_mute_alone(const Destination& spec, std::span<const FlowId> route,
                                       Plane plane) const {
-  return has_clocks_too_wide(plant_, route, spec.tolerance,
+  const AlignedFlows aligned = aligned_flows(spec, route);
+  return has_clocks_too_wide(plant_, {aligned.data(), aligned.size()}, spec.tolerance,
                              [&](ProcessId node) { return bound_by(node, plane); });
 }
 
@@ -183,6 +186,16 @@ Presence StatusSnapshot::source(SourceId source) const {
 
 bool StatusSnapshot::is_alive(ProcessId process) const {
   return process == contents_.self || age(process) <= timing::kProcessAge;
+}
+
+bool StatusSnapshot::is_isolated(ProcessId process) const {
+  if (contents_.links_down.empty() || !is_alive(process)) return false;
+  const std::lock_guard lock(mutex_);
+  if (isolated_.empty()) {
+    isolated_ = registry::find_isolated(plant_, contents_.links_down,
+                                        std::bind_front(&StatusSnapshot::is_alive, this));
+  }
+  return isolated_[process];
 }
 
 // By what they have proved since the last drain: see drain_watch.h. A node that says that it hears none of
