@@ -26,7 +26,7 @@ std::vector<bool> find_isolated(const Plant& plant, std::span<const LinkId> down
   std::vector<bool> linked(count);
   for (const LinkId id : present(plant.links)) {
     const Link& link = plant.links[id];
-    if (!link.media) continue;
+    if (!link.media || plant.processes[link.a].remote || plant.processes[link.b].remote) continue;
     planned.union_set(link.a, link.b);
     if (!up[id]) continue;
     working.union_set(link.a, link.b);
