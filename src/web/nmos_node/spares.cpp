@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/input_stream.h"
+#include "control/users.h"
 #include "plant/describe.h"
 #include "plant/units.h"
 #include "web/api/router.h"
@@ -135,7 +136,8 @@ void keep_senders_apart(Service& service, pb::Connection& connection) {
   }
 }
 
-Choice choose_spare(Service& service, const End& receiver, pb::Connection& connection, FlowId beside) {
+Choice choose_spare(Service& service, const End& receiver, pb::Connection& connection, FlowId beside,
+                    const pb::User* user) {
   const Plant& plant = service.plant();
   const Format& format = receiver.format;
   check_networks(plant, connection);
@@ -158,12 +160,15 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   keep_senders_apart(service, connection);
   Choice choice{.binding = binding_of(connection, service.mirror().node())};
   Fit best = Fit::none;
+  bool is_best_forbidden = true;
   for (const FlowId flow : service.mirror().node().flows) {
     if (!plant.is_open_spare(flow) || !can_feed(plant.flows[flow].format, format)) continue;
     Fit fit = fit_of(service, flow, *choice.binding, receiver.receiver.destination, beside);
     if (fit != Fit::none && !is_free(service, flow) && is_for_another_sender(service, flow, connection))
       fit = Fit::none;
-    if (fit < best) std::tie(best, choice.flow) = std::pair(fit, flow);
+    const bool forbidden = user != nullptr && !check_may_take(*user, plant.source_of(flow).name).empty();
+    if (fit != Fit::none && std::pair(forbidden, fit) < std::pair(is_best_forbidden, best))
+      std::tie(is_best_forbidden, best, choice.flow) = std::tuple(forbidden, fit, flow);
   }
   if (best == Fit::none) {
     throw api::BadRequest(
@@ -189,12 +194,13 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
 
 }  // namespace
 
-Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection, FlowId beside) {
+Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection, FlowId beside,
+                   const pb::User* user) {
   if (!connection.enabled() || std::ranges::none_of(connection.legs(), &pb::Connection::Leg::enabled))
     return {};
   const Plant& plant = service.plant();
   Choice choice{service.mirror().flow_of(connection.peer())};
-  if (choice.flow == kNoFlow) choice = choose_spare(service, receiver, connection, beside);
+  if (choice.flow == kNoFlow) choice = choose_spare(service, receiver, connection, beside, user);
   const Flow& flow = plant.flows[choice.flow];
   if (!can_feed(flow.format, receiver.format)) {
     throw api::BadRequest(fmt::format("{} is {}, but this receiver takes {}",

@@ -15,7 +15,9 @@ struct Choice {
 };
 
 // Names the flow in `connection`. A foreign stream needs a spare input of this node, and one of the source
-// of `beside`, the spare that an earlier level of its destination is to play, is best. Throws BadRequest.
-Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection, FlowId beside);
+// of `beside`, the spare that an earlier level of its destination is to play, is best. One that `user` may
+// not take comes last, since the registry will refuse it. Throws BadRequest.
+Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection, FlowId beside,
+                   const pb::User* user);
 
 }  // namespace fabric::nmos_node

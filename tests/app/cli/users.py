@@ -23,7 +23,9 @@ class Users(unittest.TestCase):
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         file = self.folder / "plant.toml"
-        file.write_text(PLANT_FILE.read_text() + 'panels.allow = "127.0.0.{1,2}"\n')
+        spares = '{ name = "spare{1,2}", node = "out", spare = true, video = false, data = false }'
+        text = PLANT_FILE.read_text().replace('"cam{1..4}" }', '"cam{1..4}" }, ' + spares)
+        file.write_text(text + 'panels.allow = "127.0.0.{1,2}"\n')
         self.secrets = self.folder / "secrets"
         subprocess.run([FABRIC, "credentials", file, self.secrets], check=True, capture_output=True)
         self.plant = RunningPlant(file, options=["--credentials", str(self.secrets)])
@@ -111,6 +113,8 @@ class Users(unittest.TestCase):
         ):
             reply = self.ask(user, "POST", "/api/v1/unlock", unlock, claim="ada")[1]
             self.assertEqual((reply["outcome"], reply["who"]), ("rejected", who))
+        reply = self.ask("operator", "POST", "/api/v1/unlock", unlock, claim="ada at 10.1.0.9 (own token)")[1]
+        self.assertIn("(unproven)", reply["who"])
         self.fabric("sam", 0, "take", "mon2", "cam2")
         wait_until(lambda: "(own token)" in self.fabric("viewer", 0, "as-run", "--who", "sam"), "it airs")
         me = self.ask("sam", "GET", "/api/v1/me")[1]
@@ -133,6 +137,9 @@ class Users(unittest.TestCase):
         self.assertEqual(connect("mon1", "cam2"), 403)
         self.assertEqual(connect("mon1", "cam2", activation=AT_ONCE), 403)
         self.assertEqual(connect("mon2", "cam3", activation=AT_ONCE), 403)
+        self.assertEqual(connect("mon2", "cam3"), 403)
+        self.assertEqual(connect("mon2", "cam3", master_enable=False), 403)
+        self.assertEqual(connect("mon2", "cam2"), 200)
         self.assertEqual(connect("mon2", "cam2", activation=AT_ONCE), 200)
         sender = f"{CONNECTION}/senders/{senders['cam1 video']}/staged"
         self.assertEqual(self.ask("sam", "PATCH", sender, {"master_enable": False}, "in")[0], 403)
@@ -153,6 +160,24 @@ class Users(unittest.TestCase):
         hub.until("VIDEO OUTPUT ROUTING:", "3 2")
         self.assertEqual(self.wanted("mon1"), "cam1")
         self.assertIn("Videohub panel 127.0.0.2 at desk", self.fabric("viewer", 0, "history"))
+
+    def test_a_stream_from_outside_needs_a_spare_that_the_user_may_take(self) -> None:
+        self.enrol("bo", "--sources", "spare2")
+        listed = self.ask("sam", "GET", "/x-nmos/node/v1.3/receivers", at="out")[1]
+        receiver = next(each["id"] for each in listed if each["label"] == "mon2 audio")
+        legs = [{"destination_port": "auto"}, {"rtp_enabled": False}]
+        stream = {"sender_id": None, "master_enable": True, "transport_params": legs}
+        later = {"mode": "activate_scheduled_relative", "requested_time": "600:0"}
+        for user, patch, status in (
+            ("sam", stream, 403),
+            ("bo", stream, 200),
+            ("bo", {"activation": later}, 202),
+            ("sam", {"activation": {"mode": None}}, 200),
+            ("sam", {"activation": AT_ONCE}, 403),
+            ("sam", {"master_enable": False}, 200),
+        ):
+            answer = self.ask(user, "PATCH", f"{CONNECTION}/receivers/{receiver}/staged", patch, "out")
+            self.assertEqual(answer[0], status, (user, patch, answer))
 
     def test_limits_hold_for_a_third_partys_receivers(self) -> None:
         node = devices.node("booth")
@@ -175,6 +200,12 @@ class Users(unittest.TestCase):
             self.assertEqual((answer[0], answer[1]["rejected"]), (status, int(status != 200)), answer)
         self.fabric("sam", 0, "lock", "speaker", "--reason", "mine")
         self.assertIn("may not switch", self.fabric("sam", 4, "lock", "tannoy", "--reason", "mine"))
+
+    def test_known_issue_a_refused_take_uses_up_its_id(self) -> None:
+        take = ("take", "mon1", "cam2", "--id", "kick-off")
+        self.fabric("sam", 4, *take)
+        with self.assertRaisesRegex(AssertionError, "sam may not switch"):
+            self.fabric("ada", 0, *take)
 
     def test_a_revocation_reaches_every_process_and_outlasts_a_restore(self) -> None:
         backup = self.folder / "backup.json"
