@@ -17,7 +17,10 @@ Another likeness for repeated numbers was not built. It would have left the gues
 The price of the new rule is that `cam` and Enter no longer picks the first camera. It says so, and empties the selection, because the next source would otherwise go to the last take's destinations.
 
 **Blocks.** `mon05` must find `mon0005` for Enter, and mean `mon0500` to `mon0599` for Shift+Enter. Showing only the block would have had Enter pick what is out of sight.
-So the list shows both, and Shift+Enter takes those that are spelt as typed, if there are any.
+So the list shows both, and Shift+Enter takes those that are spelt as typed, if there are any. Of those, several words keep the ones that Enter could mean, since `room 2` had selected `room1-mon2`.
+
+**Letters.** The drawn plants count only by numbers, so they missed that `studio a cam 2` picked `studio-b-cam2`, by the a of "cam". A lone letter now fits only a lone letter.
+Barring it from just the middle of a word would have left `studio c 2`. The price is that `c 2` no longer picks `cam2`.
 
 **Saved edits.** A level that is off is hidden from a route, which is right for a take, and dropped the saved picture from a save. Showing the saved levels in the preset
 would have had a take cut the picture while Video was off. So only the save fills them in.

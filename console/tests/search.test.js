@@ -22,6 +22,13 @@ test("Enter takes what is plainly meant, and nothing otherwise", () => {
     [rooms, " ", undefined],
     [parks, "park c", "park-cam-c"],
     [parks, "park", undefined],
+    [["studio-a-cam1", "studio-b-cam2"], "studio a cam 2", undefined],
+    [["studio-a-cam1", "studio-b-cam2"], "a 2", undefined],
+    [["studio-a-cam1", "studio-b-cam2"], "studio c 2", undefined],
+    [["studio-a-cam1", "studio-b-cam2"], "b 2", "studio-b-cam2"],
+    [["カメラ１０", "カメラ２"], "カメラ１", undefined],
+    [["カメラ１０", "カメラ２"], "カメラ2", "カメラ２"],
+    [["كاميرا ١٠"], "كاميرا ١", undefined],
     [["park-cam1", "park-cam2"], "park 2", "park-cam2"],
     [["venue1-cam2"], "venue 2", undefined],
     [["cam10"], "cam1", undefined],
@@ -44,6 +51,13 @@ test("a block is selected by its prefix", () => {
   assert.deepEqual(block("mon05"), wall.slice(499, 599));
   assert.deepEqual(block("mon15"), wall.slice(1499, 1599));
   assert.deepEqual(block("mon00005"), ["mon0005"]);
+});
+
+test("a block of several words has only the names in which they fit together", () => {
+  const block = (names, query) => blockOf(found(names, query), query).map(({ name }) => name);
+  assert.deepEqual(block(rooms, "room 2"), rooms.slice(12));
+  assert.deepEqual(block(rooms, "room2 mon1"), rooms.slice(21));
+  assert.deepEqual(block(["gal-a-mon1", "gal-a-mon2", "gal-b-mon1"], "gal a"), ["gal-a-mon1", "gal-a-mon2"]);
 });
 
 function drawing(seed) {

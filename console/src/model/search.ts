@@ -8,10 +8,10 @@ interface Named {
 const PLAIN_LETTERS = "a b c d e f g h i j k l m n o p q r s t u v w x y z ae oe ss".split(" ");
 const alphabet = new Intl.Collator("en", { sensitivity: "base" });
 
-/** Without capitals or accents, which not every keyboard has. Unicode does not part ø or ł from its stroke. */
+/** Without capitals, accents or wide forms, which not every keyboard has. Unicode does not part ø or ł from its stroke. */
 const searchable = (text: string): string =>
   text
-    .normalize("NFD")
+    .normalize("NFKD")
     .replace(/[\u0300-\u036f]/g, "")
     .toLowerCase()
     .replace(
@@ -38,16 +38,6 @@ export function matcher(query: string): (words: string) => boolean {
   return (words) => terms.every((forms) => forms.some((form) => words.includes(form)));
 }
 
-/** Of those found, the ones that are spelt as typed, if any are: mon05 is the start of mon0500, and not mon0005. */
-export function blockOf<Item extends Named>(found: Item[], query: string): Item[] {
-  const terms = termsOf(query);
-  const spelt = found.filter(({ name, label = "" }) => {
-    const written = searchable(`${name} ${label}`);
-    return terms.every((term) => written.includes(term));
-  });
-  return spelt.length > 0 ? spelt : found;
-}
-
 /** A word, a number, or a number with the word before it, which says what it counts. What it lacks is empty. */
 interface Part {
   word: string;
@@ -55,13 +45,14 @@ interface Part {
 }
 
 const partsOf = (text: string): Part[] =>
-  [...searchable(text).matchAll(/([\p{L}\p{M}]+)(?:[^\p{L}\p{M}\d]*(\d+))?|(\d+)/gu)].map(
+  [...searchable(text).matchAll(/([\p{L}\p{M}]+)(?:[^\p{L}\p{M}\p{Nd}]*(\p{Nd}+))?|(\p{Nd}+)/gu)].map(
     ([, word = "", counted, alone]) => ({ word, number: unpadded(counted ?? alone ?? "") }),
   );
 
-/** A whole word is closer than its start, and that than its middle. */
+/** A whole word is closer than its start, and that than its middle. A lone letter counts, as in studio A. */
 function wordDistance(typed: string, word: string): number {
   if (typed === word) return 0;
+  if (/^\p{Cased}$/u.test(typed)) return Infinity;
   if (word.startsWith(typed)) return 1;
   return word.includes(typed) ? 2 : Infinity;
 }
@@ -89,6 +80,12 @@ function distance([first, ...rest]: Part[], name: Part[], from = 0): number {
   return Math.min(...ways);
 }
 
+function distanceTo({ name, label = "" }: Named, parts: Part[]): number {
+  // A label often repeats the name's numbers, which must not count twice.
+  const words = partsOf(label).map(({ word }) => ({ word, number: "" }));
+  return Math.min(distance(parts, [...partsOf(name), ...words]), distance(parts, partsOf(label)));
+}
+
 const MOST_PARTS = 6; // of a query that is no whole name, since the ways to fit them multiply
 
 /** The one that fits the query better than any other does. There is none if several fit alike, or nothing is typed. */
@@ -110,11 +107,24 @@ export function plainlyMeant<Item extends Named>(found: Item[], query: string): 
   }
   const parts = partsOf(typed);
   if (parts.length > MOST_PARTS) return undefined;
-  const distances = found.map(({ name, label = "" }) => {
-    // A label often repeats the name's numbers, which must not count twice.
-    const words = partsOf(label).map(({ word }) => ({ word, number: "" }));
-    return Math.min(distance(parts, [...partsOf(name), ...words]), distance(parts, partsOf(label)));
-  });
+  const distances = found.map((each) => distanceTo(each, parts));
   const least = distances.reduce((a, b) => Math.min(a, b), Number.MAX_VALUE);
   return only(found.filter((_, place) => distances[place] === least));
+}
+
+/**
+ * Of those found, the ones that are spelt as typed, if any are: mon05 is the start of mon0500, and not mon0005.
+ * Several words must also fit together, if they do in any: "room 2" is not room1-mon2.
+ */
+export function blockOf<Item extends Named>(found: Item[], query: string): Item[] {
+  const terms = termsOf(query.trim());
+  const spelt = found.filter(({ name, label = "" }) => {
+    const written = searchable(`${name} ${label}`);
+    return terms.every((term) => written.includes(term));
+  });
+  const block = spelt.length > 0 ? spelt : found;
+  const parts = partsOf(query);
+  if (terms.length === 1 || parts.length > MOST_PARTS) return block;
+  const fitting = block.filter((each) => distanceTo(each, parts) < Infinity);
+  return fitting.length > 0 ? fitting : block;
 }

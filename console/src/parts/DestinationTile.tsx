@@ -3,6 +3,7 @@ import { routeText, type Destination } from "../model/plant";
 import { describeRoute } from "../model/preset";
 import { classes, useSession } from "./hooks";
 import { lockText, Padlock } from "./Locks";
+import { RouteLines } from "./RouteLines";
 import { Shape } from "./Shape";
 
 export function DestinationTile({ destination }: { destination: Destination }): React.JSX.Element {
@@ -33,7 +34,9 @@ export function DestinationTile({ destination }: { destination: Destination }): 
       </div>
       {!next && !isBreakaway && destination.label !== destination.name && <small>{destination.label}</small>}
       <div>
-        <span className="route">{route}</span>
+        <span className="route">
+          <RouteLines text={route} />
+        </span>
         {row && lostProtection(destination, row) && <em title="Protection lost">◖</em>}
         <Padlock lock={lock} />
       </div>

@@ -12,6 +12,7 @@ import { Grid } from "../parts/Grid";
 import { Headings } from "../parts/Headings";
 import { classes, useKeys, useSession } from "../parts/hooks";
 import { Padlock } from "../parts/Locks";
+import { RouteLines } from "../parts/RouteLines";
 import { Badge, Shape } from "../parts/Shape";
 import { Gateways } from "./Gateways";
 import { Overview } from "./Overview";
@@ -56,11 +57,11 @@ function StatusRow({ destination, row }: { destination: Destination; row?: Row }
         {destination.label !== destination.name && <small>{destination.label}</small>}
       </span>
       <span title={wanted} className="route">
-        {wanted}
+        <RouteLines text={wanted} />
       </span>
       <span title={active} className={classes("route", active !== wanted && "warn")}>
         {active !== wanted && "≠ "}
-        {active}
+        <RouteLines text={active} />
       </span>
       <Badge status={row.status} />
       <span>{row.alignment === "none" ? "—" : row.alignment}</span>

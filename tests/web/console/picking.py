@@ -35,7 +35,8 @@ class Numbers(WithConsole):
 
 class Breakaways(WithSaved):
     edits = {
-        "source = [": 'source = [{ name = "still", audio = false, data = false },',
+        "source = [": """source = [{ name = "still", audio = false, data = false },
+                      { name = ["steadicam-north", "commentary-english"] },""",
         'name = "<i>odd"': 'name = "dual", audio2 = "mono"',
     }
 
@@ -58,6 +59,16 @@ class Breakaways(WithSaved):
         for view, part in (("panel", ".tile"), ("status", ".states")):
             self.open(view)
             self.page.see(f"{named(part, 'mon3')} .route", "<b>odd")
+            self.assertTrue(self.page.run(script, f"{named(part, 'mon3')} .route"), view)
+
+    def test_a_long_name_does_not_push_the_sound_source_out_of_sight(self) -> None:
+        route = {"destination": "mon3", "source": "steadicam-north", "audio": "commentary-english"}
+        self.change("POST", "salvos", routes=[route])
+        script = """const box = document.querySelector(arguments[0]);
+        return box.scrollHeight <= box.clientHeight + 3"""
+        for view, part in (("panel", ".tile"), ("status", ".states")):
+            self.open(view)
+            self.page.see(f"{named(part, 'mon3')} .route", "commentary")
             self.assertTrue(self.page.run(script, f"{named(part, 'mon3')} .route"), view)
 
     def test_a_level_button_leaves_the_other_levels_of_a_route_alone(self) -> None:
