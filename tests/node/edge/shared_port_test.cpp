@@ -2,6 +2,7 @@
 #include "control/hand_over_state.pb.h"
 #include "node/edge/inputs.h"
 #include "tests/base/io/silent_io.h"
+#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::edge {
@@ -213,6 +214,29 @@ TEST_F(SharedPort, ARenamedSenderPlaysOnceItIsConnectedWithNoId) {
   disconnect(1);
   connect(1);
   EXPECT_EQ(run(1s)[1], Senders{0});
+}
+
+// It cannot yet be told from the renamed sender above.
+TEST_F(SharedPort, KnownIssueAGuestWithNoIdGivesWayToTheNext) {
+  const test::KnownIssue issue("the last guest airs");
+  connect(0, false);
+  resume(0);
+  ASSERT_EQ(run(1s)[0], Senders{0});
+  disconnect(0);
+  connect(1);
+  resume(1);
+  run(1s);
+  EXPECT_EQ(run(1s)[1], Senders{1}) << "the last guest airs";
+}
+
+TEST_F(SharedPort, KnownIssueAnEarlyGuestPlaysUnderItsOwnId) {
+  const test::KnownIssue issue("it stays marked");
+  connect(0);
+  resume(1);
+  run(1s);
+  disconnect(0);
+  connect(1);
+  EXPECT_EQ(run(3s)[1], Senders{1}) << "it stays marked";
 }
 
 // The same packets would come if the second guest had started.
