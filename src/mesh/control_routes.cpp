@@ -16,6 +16,7 @@ constexpr Nanos kRelayTime = 300us;  // for a router to wake, so that of two equ
 
 // A host that dials in is trusted with its own messages only, so a way that has entered it ends there.
 bool ControlRoutes::may_pass(ProcessId origin, ProcessId at, const Port& port) const {
+  if (plant_->processes[port.peer].remote) return false;  // its ports are numbered otherwise there
   if (at == origin) return true;
   const Process& relay = plant_->processes[at];
   return relay.role == Role::router && (!relay.dials || relay.host == plant_->processes[origin].host ||
