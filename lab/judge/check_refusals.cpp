@@ -4,6 +4,7 @@
 #include "lab/judge/inspector.h"
 #include "lab/judge/needs.h"
 #include "lab/judge/stays.h"
+#include "plant/bookable.h"
 #include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/timing.h"
@@ -345,7 +346,7 @@ class Grounds {
 
   bool lacks_capacity() const {
     return std::ranges::any_of(plant_.links, [&](const Link& link) {
-      return names_too_small(link, static_cast<double>(link.capacity));
+      return names_too_small(link, static_cast<double>(bookable_capacity(link)));
     });
   }
 

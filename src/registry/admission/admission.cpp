@@ -6,6 +6,7 @@
 #include <set>
 
 #include "plant/backfill.h"
+#include "plant/bookable.h"
 #include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/eased.h"
@@ -98,7 +99,7 @@ std::string Admission::check_capacity(const Destination& destination, const Flow
   for (const FlowTrees::Demand& demand : demands) all += added_load(demand);
   for (const FlowTrees::Demand& demand : demands) {
     const Link& link = plant_.links[demand.way / 2];
-    const std::int64_t spare = link.capacity - trees.load(demand.way);
+    const std::int64_t spare = bookable_capacity(link) - trees.load(demand.way);
     if (added_load(demand) <= 0 || all <= spare) continue;
     const std::int64_t needed = added_on(demands, demand.way);
     if (needed <= spare) continue;

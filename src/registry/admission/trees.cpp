@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "plant/bookable.h"
 #include "plant/growth.h"
 #include "plant/readiness.h"
 #include "plant/timetable.h"
@@ -54,7 +55,8 @@ void FlowTrees::grow() {
   for (const Link& link : std::span(plant.links).subspan(ways_.size() / 2)) {
     for (const ProcessId from : {link.a, link.b}) {
       ways_.push_back({from});
-      capacities_.push_back(link.media ? link.capacity : std::numeric_limits<std::int64_t>::max() / 2);
+      capacities_.push_back(link.media ? bookable_capacity(link)
+                                       : std::numeric_limits<std::int64_t>::max() / 2);
     }
   }
   time_ways();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "plant/bookable.h"
 #include "plant/describe.h"
 #include "plant/timing.h"
 #include "registry/planning/timing.h"
@@ -30,7 +31,7 @@ std::map<FlowTrees::Way, Crossing> crossings_of_full_ways(const Context& context
         for (const Port& port : context.transit.paths().path(destination.node, flow, plane)) {
           const Link& link = plant.links[port.link];
           const FlowTrees::Way way = 2 * port.link + (port.peer == link.a ? 0 : 1);
-          if (trees.load(way) <= link.capacity) continue;
+          if (trees.load(way) <= bookable_capacity(link)) continue;
           Crossing& crossing = crossings[way];
           crossing.streams.emplace(flow, plane);
           if (crossing.destinations.empty() || crossing.destinations.back() != id)
@@ -65,7 +66,7 @@ void OverbookingWatch::poll(Context& context) {
     for (auto& [way, crossing] : crossings_of_full_ways(context, trees)) {
       std::int64_t load = 0;
       for (const auto& [flow, plane] : crossing.streams) load += trunk_bit_rate(plant.flows[flow].format);
-      const std::int64_t capacity = plant.links[way / 2].capacity;
+      const std::int64_t capacity = bookable_capacity(plant.links[way / 2]);
       if (load <= capacity) continue;
       found_.insert(way);
       if (!found_before.contains(way)) continue;

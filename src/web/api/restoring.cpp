@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/timeline.h"
+#include "plant/bookable.h"
 #include "plant/describe.h"
 #include "registry/admission/admission.h"
 
@@ -270,13 +271,13 @@ std::string overbooking(const Plant& plant, const Paths& paths, std::span<const 
   const std::vector<std::int64_t> needs = loads_of(plant, after);
   for (FlowTrees::Way way = 0; way < needs.size(); ++way) {
     const Link& link = plant.links[way / 2];
-    if (needs[way] <= std::max(link.capacity, had[way])) continue;
+    if (needs[way] <= std::max(bookable_capacity(link), had[way])) continue;
     return fmt::format(
         "the link between \"{}\" and \"{}\" lacks capacity: the routes would need {:.2f} Mbit/s of its "
         "{:.2f}. "
         "Take some out of the backup, or disconnect others",
         plant.processes[link.a].name, plant.processes[link.b].name, static_cast<double>(needs[way]) / 1e6,
-        static_cast<double>(link.capacity) / 1e6);
+        static_cast<double>(bookable_capacity(link)) / 1e6);
   }
   return lack_of_room_to_cut(plant, paths, before, after);
 }

@@ -175,6 +175,19 @@ TEST(Admission, CountsAFlowOnceALinkAndOldAndNewTogether) {
   EXPECT_EQ(bench.refusal(1, {2, 3}), "");
 }
 
+TEST(Admission, LeavesRoomForTheCipherOnAnEncryptedLink) {
+  const auto refusal = [](bool encrypted, double room) {
+    Plant plant = two_planes("1Gbit/s", "40ms");
+    const std::int64_t flows = trunk_bit_rate(plant.flows[0].format) + trunk_bit_rate(plant.flows[1].format);
+    plant.links[1].capacity = static_cast<std::int64_t>(room * static_cast<double>(flows));
+    plant.links[1].encrypted = encrypted;
+    return Bench{std::move(plant)}.refusal(0, {0, 1});
+  };
+  EXPECT_EQ(refusal(false, 1), "");
+  EXPECT_THAT(refusal(true, 1.017), HasSubstr("lacks capacity"));
+  EXPECT_EQ(refusal(true, 1.019), "");
+}
+
 TEST(Admission, AFetchGoesToWhereTheFlowPlaysOnTheFasterSurvivingPlane) {
   Bench bench{two_planes("1Gbit/s", "40ms")};
   const auto fetch = [&](DestinationId destination) {
