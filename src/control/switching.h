@@ -5,6 +5,7 @@
 #include "base/media/output.h"
 #include "base/media/stream_tag.h"
 #include "plant/plant.h"
+#include "plant/strain.h"
 
 namespace fabric {
 
@@ -64,8 +65,8 @@ class MediaAccess {
 
   // How long before it is due a frame may be written, from now until well after the next report.
   virtual Nanos write_ahead() const { return kWriteAhead; }
-  virtual bool is_swamped() const { return false; }
-  virtual bool is_giving_up_a_plane() const { return false; }  // for want of CPU time
+  virtual Strain own_strain() const { return Strain::none; }
+  virtual double cpu_share() const { return 0; }  // of its host, as a rule
 
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;

@@ -271,6 +271,7 @@ void Agent::report_misses() {
 void Agent::hurry_report(SteadyTime time) { contacts_.report_by(std::max(time, rested_at_)); }
 
 LocalTime Agent::poll(LocalTime now) {
+  blemishes_.set_strain(media_.own_strain());
   refresh_put_off();
   take_in_pushes(now);
   work_ = 0;

@@ -92,20 +92,29 @@ void LostFrames::inherit(const pb::HandOverState& old) {
 }
 
 void Blemishes::write_hand_over(pb::HandOverState& out) const {
-  for (std::size_t place = 0; place < untold_.size(); ++place) *out.add_blemishes() = untold_.at(place);
-  for (const auto& [destination, runs] : runs_) {
-    for (const MarkedSpan& run : runs) *out.add_blemishes() = run.blemish;
+  for (std::size_t place = 0; place < journal_.size(); ++place) *out.add_blemishes() = journal_.at(place);
+  for (const auto& [destination, record] : records_) {
+    for (const LostRun& run : record.held_back) *out.add_blemishes() = encoded(destination, run);
+    if (record.run.frames > 0) *out.add_blemishes() = encoded(destination, record.run);
   }
   for (const Edge& edge : edges_) *out.add_starts() = edge.frame;
   out.set_set_backs(set_backs_);
 }
 
 void Blemishes::inherit(const pb::HandOverState& old) {
-  runs_.clear();
-  untold_ = {};
+  records_.clear();
+  journal_ = {};
   set_backs_ = old.set_backs();
   surveyed_ = {};
-  for (const pb::Blemish& run : old.blemishes()) runs_[run.destination()].push_back({run});
+  std::map<DestinationId, const pb::Blemish*> latest;
+  for (const pb::Blemish& run : old.blemishes()) latest[run.destination()] = &run;
+  for (const pb::Blemish& run : old.blemishes()) {
+    if (&run == latest[run.destination()] && !run.cleared() && !run.has_removed()) {
+      records_[run.destination()].run = decoded(run);
+    } else {
+      journal_.add(run, true);
+    }
+  }
   edges_.clear();
   for (const pb::Blemish& edge : old.starts()) edges_.push_back({edge});
 }

@@ -4,6 +4,24 @@
 #include "node/agent/agent.h"
 
 namespace fabric {
+namespace {
+
+// On a node with no CPU time, hurried reports are at least this far apart.
+constexpr Nanos kRestWhenStrained = timing::kReportPeriod / 2;
+
+// Its latest frame's mark and its count of lost ones change with every report, and its status with neither.
+bool is_degraded_alike(const Observation& was, const Observation& is) {
+  const auto is_degraded = [](const Observation& seen) {
+    return seen.losses.frames > 0 && !seen.losses.unbroken;
+  };
+  const bool is_aligned_alike =
+      (was.alignment == is.alignment && is.within_us <= was.within_us) || was.alignment == Alignment::none;
+  return is_aligned_alike && was.unsent == is.unsent && was.carriers == is.carriers && is_degraded(was) &&
+         is_degraded(is) && was.active == is.active && is.protection >= was.protection &&
+         is.losses.frames < 2 * was.losses.frames;
+}
+
+}  // namespace
 
 // Returns when the next is due.
 LocalTime Agent::send_reports(LocalTime now) {
@@ -20,6 +38,7 @@ LocalTime Agent::send_reports(LocalTime now) {
       common = survey(now);
       takes.Swap(common->mutable_takes());
       rested_at_ = contacts_.clock().now() + kRestPerTake * takes.size();
+      if (media_.own_strain() >= Strain::saturated) rested_at_ += kRestWhenStrained;
     }
     report.MergeFrom(*common);
     add_observations(replica.report_number, report);
@@ -70,6 +89,7 @@ pb::Report Agent::survey(LocalTime now) {
   pb::Report report;
   report.set_number(++report_number_);
   report.set_locked(locked_);
+  report.set_cpu_percent(static_cast<std::uint32_t>(100 * media_.cpu_share()));
   report.set_open_for(contacts_.open_for(io_, activations_.oldest()).count());
   encode(era_, *report.mutable_era());
   report.set_revision(revision_);
@@ -110,6 +130,8 @@ pb::Report Agent::survey(LocalTime now) {
       reported.advanced = played_at_;
     Observation observation = observe(slot, time);
     if (observation == reported.observation) continue;
+    if (media_.own_strain() >= Strain::saturated && is_degraded_alike(reported.observation, observation))
+      continue;
     reported.observation = std::move(observation);
     reported.changed = report_number_;
   }
@@ -175,7 +197,7 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
                    .marked_level = line.mark == Mark::none ? std::uint8_t{0} : line.marked_level,
                    .alignment = line.alignment,
                    .losses = lost_frames_.review(destination, plant_->destinations[destination].rate,
-                                                 line.last_frame, media_.is_swamped()),
+                                                 line.last_frame, media_.own_strain() == Strain::swamped),
                    .within_us = line.within_us};
   // A clock that has gone back holds up the output, and makes its last frame look new.
   const Nanos oldest = timing::frame_age(plant_->destinations[destination].rate);
@@ -184,6 +206,9 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
     seen.mark = Mark::missing;
     seen.losses = {};
   }
+  // That it is shed says more than what it lost before.
+  if (seen.mark == Mark::shed)
+    return {.active = std::move(seen.active), .mark = seen.mark, .marked_level = seen.marked_level};
   std::optional<Protection> weakest;
   for (FlowId flow : seen.active) {
     if (!is_flow(flow)) continue;
@@ -207,7 +232,7 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
   seen.unsent = sent == Protection::none;
   seen.carriers = carriers(slot, seen);
   // What a node loses by trying to take two planes says nothing against one.
-  if (media_.is_giving_up_a_plane()) lost_frames_.forget_lack(destination);
+  if (media_.own_strain() == Strain::overloaded) lost_frames_.forget_lack(destination);
   // A plane is charged only with a packet that came some other way. But if all that come together do not make
   // the frames, no plane would alone.
   if (is_lack_of_media(line.mark) ||

@@ -1,5 +1,6 @@
 #include "node/agent/blemishes.h"
 
+#include "base/io/sabotage.h"
 #include "control/codec.h"
 #include "control/source_name.h"
 #include "control/timing.h"
@@ -10,8 +11,15 @@ namespace {
 // Marked frames of one route that are closer than this are one run.
 constexpr Nanos kGap = 2 * timing::kReportPeriod;
 
-// A node that is cut off repeats about so many old runs, which add 30 kB to each report. The rest wait.
-constexpr std::size_t kMostRepeated = 1'000;
+// Of the journal. It adds 50 kB to a report, or more on a node whose outputs could fill it at once.
+constexpr std::size_t kRunsPerPage = 1'000;
+constexpr std::size_t kPageRunsPerOutput = 4;
+
+// Runs a second, of those that were held back. Every replica must parse and store each one.
+constexpr double kReleasedWhenCalm = 500;
+constexpr double kReleasedWhenFull = 100;
+constexpr std::uint32_t kSettledFrames = 100;  // of one run
+constexpr std::size_t kMostHeldBack = 512;     // of one output: 50 kB, and 20 s of frames that come by turns
 
 Flows route_of(const OutputFrame& frame) {
   Flows route;
@@ -40,6 +48,10 @@ void set_removed(const Destination& spec, pb::Blemish& run) {
 
 }  // namespace
 
+bool Blemishes::has_no_time() const {
+  return strain_ >= Strain::saturated && !SABOTAGED("losses-told-at-once");
+}
+
 void Blemishes::note(const OutputFrame& frame, Mark mark, std::uint8_t level) {
   add(frame.destination, route_of(frame), frame.frame, frame.frame, mark, level);
 }
@@ -52,20 +64,25 @@ void Blemishes::note_start(const OutputFrame& frame) {
   edges_.push_back({one_frame(*plant_, frame.destination, route_of(frame), frame.frame)});
 }
 
+void Blemishes::take_edition(const Plant& plant) {
+  for (auto& [destination, record] : records_) {
+    name_source(destination, record.run);
+    name_source(destination, record.tail);
+    for (LostRun& run : record.held_back) name_source(destination, run);
+  }
+  plant_ = &plant;
+}
+
 // The replicas may have had the edition first, and made nothing of what they were told. So it is told again.
 void Blemishes::note_stop(DestinationId destination, const Flows& route, FrameNumber last, PlantTime now) {
   const Destination& spec = plant_->destinations[destination];
   // A node that wakes from a stall may meet the edition before it writes a frame.
   if (due_at(spec, last) < now - timing::frame_age(spec.rate))
     add(destination, route, last + 1, first_due(spec, now) - 1, Mark::none, 0);
-  if (const auto runs = runs_.find(destination); runs != runs_.end()) {
-    for (MarkedSpan& run : runs->second) {
-      set_removed(spec, run.blemish);
-      run.changed = 0;
-      run.left_at = now;
-    }
-    pb::Blemish& latest = runs->second.back().blemish;
-    if (latest.last_frame() < last.value) latest.set_cleared(true);
+  if (auto found = records_.extract(destination); !found.empty()) {
+    Record& record = found.mapped();
+    end_run(destination, record, record.run.last < last);
+    release(destination, record);
   }
   edges_.push_back({one_frame(*plant_, destination, route, last)});
   edges_.back().frame.set_stopped(epoch_ns(now));
@@ -74,133 +91,186 @@ void Blemishes::note_stop(DestinationId destination, const Flows& route, FrameNu
     set_removed(spec, edge.frame);
     edge.report = 0;
   }
-  untold_.note_removed(destination, edges_.back().frame.removed());
+  journal_.note_removed(destination, edges_.back().frame.removed());
 }
 
 // A run is of the first level that is marked, so the loss of an earlier one begins another.
 void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber first, FrameNumber last,
                     Mark mark, std::uint8_t level) {
   const Destination& spec = plant_->destinations[destination];
-  const auto goes_on = [&](const pb::Blemish& run) {
-    const Nanos gap = due_at(spec, first - 1) - due_at(spec, FrameNumber{run.last_frame()});
-    return !run.cleared() && std::chrono::abs(gap) < kGap && (run.mark() == 0) == (mark == Mark::none) &&
-           level >= run.marked_level() && decode_flows(run.active()) == route;
+  Record& record = records_[destination];
+  LostRun& run = record.run;
+  const auto extend = [&](LostRun& grown) {
+    if (grown.frames == 0)
+      grown = {.first = first,
+               .first_offset = spec.times().offset_of(first),
+               .mark = mark,
+               .level = level,
+               .route = route};
+    grown.last = last;
+    grown.end_offset = spec.times().offset_of(last + 1);
+    grown.frames += last - first + 1;
   };
-  const auto extend = [&](pb::Blemish& run) {
-    if (run.frames() == 0) {
-      run.set_destination(destination);
-      run.set_first_frame(first.value);
-      run.set_first_offset(spec.times().offset_of(first).count());
-      run.set_mark(static_cast<std::uint32_t>(mark));
-      run.set_marked_level(level);
-      append_flows(*run.mutable_active(), route);
-      // The log names no other level, and a plant that is short of CPU reports a run for every output.
-      if (mark != Mark::none) run.set_source(source_names(*plant_, destination, route)[level]);
-    }
-    run.set_last_frame(last.value);
-    run.set_end_offset(spec.times().offset_of(last + 1).count());
-    run.set_frames(run.frames() + (last - first + 1));
-  };
-  std::vector<MarkedSpan>& runs = runs_[destination];
-  if (runs.empty() || !goes_on(runs.back().blemish)) runs.emplace_back();
-  MarkedSpan& run = runs.back();
-  const auto minute_of = [&](FrameNumber frame) {
-    return due_at(spec, frame).time_since_epoch() / timing::kRunReminder;
-  };
-  if (!run.blemish.open() || minute_of(last) != minute_of({run.blemish.last_frame()})) run.changed = 0;
-  if (run.tail.frames() == 0) {
-    run.own_last = run.blemish.last_frame();
-    run.own_end_offset = run.blemish.end_offset();
+  // To shed an output is a decision, which the log must show though frames were being lost already.
+  const bool is_alike = (run.mark == Mark::none) == (mark == Mark::none) &&
+                        (run.mark == Mark::shed) == (mark == Mark::shed) && level >= run.level &&
+                        run.route == route;
+  const bool goes_on =
+      run.frames > 0 && is_alike &&
+      (first == run.last + 1 || abs(due_at(spec, first - 1) - due_at(spec, run.last)) < kGap);
+  if (!goes_on) end_run(destination, record, first > run.last + 1);
+  // A summary that speaks of the sound must not stand for a loss of the picture.
+  if (!record.held_back.empty() && level < record.held_back.front().level) release(destination, record);
+  if (record.tail.frames == 0) {
+    record.own_last = run.last;
+    record.own_end_offset = run.end_offset;
   }
-  extend(run.blemish);
-  if (level == run.blemish.marked_level()) return run.tail.Clear();
-  extend(run.tail);
-  if (due_at(spec, last) - due_at(spec, FrameNumber{run.own_last}) >= kGap) split_off_tail(runs);
+  extend(run);
+  if (level == run.level) {
+    record.tail.frames = 0;
+    return;
+  }
+  extend(record.tail);
+  // Not as soon as its level plays again, or losses that fall on one level and another by turns would be a
+  // run each.
+  if (due_at(spec, last) - due_at(spec, record.own_last) < kGap) return;
+  LostRun tail = record.tail;
+  run.last = record.own_last;
+  run.end_offset = record.own_end_offset;
+  run.frames -= tail.frames;
+  end_run(destination, record, tail.first > run.last + 1);
+  run = std::move(tail);
 }
 
-// Not as soon as its level plays again, or losses that fall on one level and another by turns would be a run
-// each.
-void Blemishes::split_off_tail(std::vector<MarkedSpan>& runs) {
-  MarkedSpan& run = runs.back();
-  pb::Blemish tail = std::exchange(run.tail, {});
-  run.blemish.set_last_frame(run.own_last);
-  run.blemish.set_end_offset(run.own_end_offset);
-  run.blemish.set_frames(run.blemish.frames() - tail.frames());
-  run.changed = 0;
-  runs.push_back({std::move(tail)});
+void Blemishes::end_run(DestinationId destination, Record& record, bool cleared) {
+  if (record.run.frames == 0) return;
+  record.run.cleared = cleared;
+  if (record.held_back.empty()) record.changed = 0;
+  if (has_no_time() || !record.held_back.empty()) {
+    record.held_back.push_back(record.run);
+  } else {
+    journal_.add(encoded(destination, record.run), false);
+  }
+  record.run.frames = record.tail.frames = 0;
+  if (record.held_back.size() >= kMostHeldBack) release(destination, record);
 }
 
-Nanos Blemishes::ended_for(PlantTime now, const MarkedSpan& run) const {
-  const Destination& spec = plant_->destinations[run.blemish.destination()];
-  return now - run.left_at.value_or(due_at(spec, FrameNumber{run.blemish.last_frame()} + 2));
+// All of one output's at once, so that the log does not say that it is clear while it was losing more.
+void Blemishes::release(DestinationId destination, Record& record) {
+  may_release_ -= static_cast<double>(record.held_back.size());
+  for (LostRun& run : std::exchange(record.held_back, {}))
+    journal_.add(encoded(destination, std::move(run)), true);
+  record.changed = 0;
 }
 
-// Only frames can show that a run is over. The time cannot, since it passes in a stall too.
+void Blemishes::name_source(DestinationId destination, LostRun& run) const {
+  // The log names no other level.
+  if (run.frames > 0 && run.mark != Mark::none && run.source.empty())
+    run.source = source_names(*plant_, destination, run.route)[run.level];
+}
+
+pb::Blemish Blemishes::encoded(DestinationId destination, LostRun run) const {
+  name_source(destination, run);
+  pb::Blemish out;
+  out.set_destination(destination);
+  out.set_first_frame(run.first.value);
+  out.set_last_frame(run.last.value);
+  out.set_first_offset(run.first_offset.count());
+  out.set_end_offset(run.end_offset.count());
+  out.set_frames(run.frames);
+  out.set_mark(static_cast<std::uint32_t>(run.mark));
+  out.set_marked_level(run.level);
+  out.set_cleared(run.cleared);
+  append_flows(*out.mutable_active(), run.route);
+  out.set_source(std::move(run.source));
+  return out;
+}
+
+Blemishes::LostRun Blemishes::decoded(const pb::Blemish& run) {
+  return {.first = {run.first_frame()},
+          .last = {run.last_frame()},
+          .first_offset = Nanos{run.first_offset()},
+          .end_offset = Nanos{run.end_offset()},
+          .frames = run.frames(),
+          .mark = decode_enum(run.mark(), kLastMark),
+          .level = static_cast<std::uint8_t>(run.marked_level()),
+          .route = decode_flows(run.active()),
+          .source = run.source()};
+}
+
 void Blemishes::survey(PlantTime now, std::uint64_t number,
                        const std::function<FrameNumber(DestinationId)>& written) {
+  const std::chrono::duration<double> elapsed = std::clamp<Nanos>(now - surveyed_, 0s, timing::kReportPeriod);
   if (std::exchange(surveyed_, now) > now + timing::kEvidenceAge) ++set_backs_;
-  for (auto& [destination, runs] : runs_) {
-    const Destination& spec = plant_->destinations[destination];
-    for (auto run = runs.begin(); run != runs.end(); ++run) {
-      pb::Blemish& told = run->blemish;
-      if (ended_for(now, *run) < -timing::kFarAhead) run->left_at = now;
-      const bool is_latest = run + 1 == runs.end();
-      const bool open = is_latest && !run->left_at && ended_for(now, *run) <= 0ns;
-      const PlantTime last = due_at(spec, FrameNumber{told.last_frame()});
-      const bool cleared =
-          told.cleared() || (is_latest ? !spec.removed && due_at(spec, written(destination)) - last >= kGap
-                                       : run[1].blemish.first_frame() > told.last_frame() + 1);
-      if (run->changed == 0 || open != told.open() || cleared != told.cleared()) run->changed = number;
-      told.set_open(open);
-      told.set_cleared(cleared);
-    }
+  const double pace = strain_ >= Strain::full ? kReleasedWhenFull : kReleasedWhenCalm;
+  may_release_ = std::min(may_release_, 0.0) + pace * elapsed.count();
+  most_records_ = std::max(most_records_, records_.size());
+  for (auto& [destination, record] : records_) {
+    // A host may stay saturated for good, so an output that has settled does not wait for that to end.
+    const bool has_settled = record.run.frames == 0 || record.run.frames >= kSettledFrames;
+    if (!record.held_back.empty() && may_release_ > 0 && (has_settled || !has_no_time()))
+      release(destination, record);
+    if (record.run.frames > 0) survey(now, destination, written(destination), record);
+    if (record.changed == 0) record.changed = number;
   }
+  std::erase_if(records_, [](const auto& each) {
+    return each.second.run.frames == 0 && each.second.held_back.empty();
+  });
   for (Edge& edge : edges_) {
     if (edge.report == 0) edge.report = number;
   }
 }
 
+// Only frames can show that a run is over. The time cannot, since it passes in a stall too.
+void Blemishes::survey(PlantTime now, DestinationId destination, FrameNumber written, Record& record) {
+  const Destination& spec = plant_->destinations[destination];
+  const PlantTime last = due_at(spec, record.run.last);
+  const Nanos ended_for = now - due_at(spec, record.run.last + 2);
+  const bool cleared = due_at(spec, written) - last >= kGap;
+  if (cleared || ended_for < -timing::kFarAhead)
+    return end_run(destination, record, cleared);  // or the time went back
+  if (!record.held_back.empty()) return;
+  const bool open = ended_for <= 0ns || has_no_time();
+  const std::int64_t minute = last.time_since_epoch() / timing::kRunReminder;
+  // One that is told as closed may have grown by fits since.
+  if (open != record.open || minute != record.minute || (!open && record.run.last != record.told_last))
+    record.changed = 0;
+  record.open = open;
+  record.minute = minute;
+  record.told_last = record.run.last;
+}
+
 void Blemishes::forget(PlantTime now, std::uint64_t held) {
-  if (!kept_from_ || kept_from_ > now || untold_.is_full()) kept_from_ = now;
+  if (!kept_from_ || kept_from_ > now || journal_.is_full()) kept_from_ = now;
   // Replicas that have gone quiet may have died before they wrote it.
   const bool are_answering = std::exchange(held_, held) < held;
-  const auto is_stored = [&](bool is_held, std::optional<PlantTime>& since) {
-    since = is_held ? std::optional(since.value_or(now)) : std::nullopt;
+  kept_from_ = std::max(kept_from_, journal_.forget(now, plant_->replicas, are_answering));
+  std::erase_if(edges_, [&](Edge& edge) {
+    std::optional<PlantTime>& since = edge.held_since;
+    since = edge.report <= held ? std::optional(since.value_or(now)) : std::nullopt;
     if (!since || !are_answering || abs(now - *since) <= timing::kBlemishesKept) return false;
     kept_from_ = std::max(kept_from_, since);
     return true;
-  };
-  for (auto& [destination, runs] : runs_) {
-    const std::size_t share = kMostRepeated / runs_.size() + 1;
-    std::size_t dropped = 0;  // only the earliest, since each run's end is judged by the next
-    for (std::size_t at = 0; at < runs.size(); ++at) {
-      MarkedSpan& run = runs[at];
-      const bool is_told = is_stored(run.changed <= held, run.held_since);
-      const bool is_over = at + 1 < runs.size() || run.blemish.cleared() || run.left_at;
-      const bool may_go = at == dropped && is_over && ended_for(now, run) > timing::kBlemishesKept;
-      if (!may_go || (!is_told && runs.size() - at <= share)) continue;
-      if (!is_told) untold_.add(run.blemish);
-      ++dropped;
-    }
-    runs.erase(runs.begin(), runs.begin() + static_cast<std::ptrdiff_t>(dropped));
-  }
-  std::erase_if(runs_, [](const auto& each) { return each.second.empty(); });
-  std::erase_if(edges_, [&](Edge& edge) { return is_stored(edge.report <= held, edge.held_since); });
-  if (is_stored(untold_.are_held_by_most(plant_->replicas), untold_held_since_)) untold_ = {};
+  });
 }
 
 void Blemishes::report(ProcessId replica, std::uint64_t since, pb::Report& report) {
-  if (!untold_.report(replica, since, report)) report.clear_told_through();
   report.set_set_backs(set_backs_);
   report.set_kept_from(epoch_ns(kept_from_.value_or(PlantTime{})));
   for (const Edge& edge : edges_) {
     if (edge.report > since)
       *(edge.frame.stopped() != 0 ? report.add_stops() : report.add_starts()) = edge.frame;
   }
-  for (const auto& [destination, runs] : runs_) {
-    for (const MarkedSpan& run : runs) {
-      if (run.changed > since) *report.add_blemishes() = run.blemish;
-    }
+  const auto caught_up =
+      journal_.report(replica, since, std::max(kRunsPerPage, kPageRunsPerOutput * most_records_), report);
+  if (!caught_up) return report.clear_told_through();
+  for (const auto& [destination, record] : records_) {
+    if (record.changed <= *caught_up) continue;
+    const bool is_summary = !record.held_back.empty();
+    pb::Blemish& told = *report.add_blemishes() =
+        encoded(destination, is_summary ? record.held_back.front() : record.run);
+    told.set_open(is_summary || record.open);
+    told.set_cleared(false);
   }
 }
 

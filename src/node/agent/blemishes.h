@@ -1,5 +1,9 @@
 // Runs of marked or skipped frames. A report shows only each destination's latest frame, so a short run would
 // go unseen. The frames on which an output starts and stops are reported in the same way.
+//
+// Frames are lost when the plant is busiest, so losing one must cost less than playing it. It only extends
+// its output's record. While the node has no CPU time, the replicas hear only where each output's losses
+// began, and the runs follow when there is time.
 #pragma once
 
 #include <functional>
@@ -8,7 +12,8 @@
 #include "base/media/output.h"
 #include "control/control.pb.h"
 #include "control/observation.h"
-#include "node/agent/untold_runs.h"
+#include "node/agent/outage_journal.h"
+#include "plant/strain.h"
 
 namespace fabric {
 
@@ -20,7 +25,8 @@ class Blemishes {
  public:
   explicit Blemishes(const Plant& plant) : plant_(&plant) {}
 
-  void take_edition(const Plant& plant) { plant_ = &plant; }
+  void take_edition(const Plant& plant);
+  void set_strain(Strain strain) { strain_ = strain; }
 
   void note(const OutputFrame& frame, Mark mark, std::uint8_t level);
   void note_skipped(const OutputFrame& next, FrameNumber first);
@@ -42,14 +48,31 @@ class Blemishes {
   void inherit(const pb::HandOverState& old);
 
  private:
-  struct MarkedSpan {
-    pb::Blemish blemish;
-    std::uint64_t changed = 0;                        // the report; zero until one has had it as it is
-    std::optional<PlantTime> left_at = std::nullopt;  // when the time went back from it, or its output went
-    pb::Blemish tail = {};  // its frames since `own_last`, on which only later levels were marked
-    std::int64_t own_last = 0;
-    std::int64_t own_end_offset = 0;
-    std::optional<PlantTime> held_since = std::nullopt;  // by most replicas, as it is
+  // As in pb::Blemish. With no frames, it is no run.
+  struct LostRun {
+    FrameNumber first;
+    FrameNumber last;
+    Nanos first_offset{0};
+    Nanos end_offset{0};
+    std::uint32_t frames = 0;
+    Mark mark = Mark::none;
+    std::uint8_t level = 0;
+    bool cleared = false;
+    Flows route;
+    std::string source;  // named only when an edition comes, which may remove it
+  };
+
+  // One output's, while it has runs that are not in the journal.
+  struct Record {
+    LostRun run;   // the latest
+    LostRun tail;  // its frames since `own_last`, on which only later levels were marked
+    FrameNumber own_last;
+    Nanos own_end_offset{0};
+    std::vector<LostRun> held_back;  // they have ended, and the replicas take the first to go on
+    bool open = false;               // as they are told, like the next two
+    std::int64_t minute = 0;
+    FrameNumber told_last;
+    std::uint64_t changed = 0;  // the report; zero until one has had it as it is
   };
 
   // An output's start or stop.
@@ -59,16 +82,23 @@ class Blemishes {
     std::optional<PlantTime> held_since = std::nullopt;
   };
 
+  bool has_no_time() const;
   void add(DestinationId destination, const Flows& route, FrameNumber first, FrameNumber last, Mark mark,
            std::uint8_t level);
-  Nanos ended_for(PlantTime now, const MarkedSpan& run) const;
-  static void split_off_tail(std::vector<MarkedSpan>& runs);
+  void end_run(DestinationId destination, Record& record, bool cleared);
+  void release(DestinationId destination, Record& record);
+  void survey(PlantTime now, DestinationId destination, FrameNumber written, Record& record);
+  void name_source(DestinationId destination, LostRun& run) const;
+  pb::Blemish encoded(DestinationId destination, LostRun run) const;
+  static LostRun decoded(const pb::Blemish& run);
 
   const Plant* plant_;
-  std::map<DestinationId, std::vector<MarkedSpan>> runs_;  // in order
+  Strain strain_ = Strain::none;
+  std::map<DestinationId, Record> records_;
   std::vector<Edge> edges_;
-  UntoldRuns untold_;  // earlier than `runs_`
-  std::optional<PlantTime> untold_held_since_;
+  OutageJournal journal_;
+  double may_release_ = 0;  // runs that were held back
+  std::size_t most_records_ = 0;
   std::uint64_t held_ = 0;
   PlantTime surveyed_;
   std::uint32_t set_backs_ = 0;
