@@ -112,6 +112,7 @@ class Station : public Machine {
 
   const Streams& streams() const { return streams_; }
   const StrainGauge& gauge() const { return gauge_; }
+  StrainGauge& gauge() { return gauge_; }
   LinkStates& link_states() { return link_states_; }
   Hurries& hurries() { return hurries_; }
   BigRuns& big() { return trunks_.big(); }

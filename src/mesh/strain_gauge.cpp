@@ -63,7 +63,7 @@ Strain StrainGauge::begin_turn(LocalTime now, double cpu_share, double kernel_sh
   age_ += elapsed;
   if (age_ < kLoading) return Strain::none;
   // Media that waits for the kernel need make no turn late, since the process may run as soon as it wakes.
-  cpu_share = std::max(cpu_share, kernel_share);
+  latest_share_ = cpu_share = std::max(cpu_share, kernel_share);
   if (kernel_is_full) late_at_ = age_;
   if (age_ - elapsed < kLoading) recent_share_ = usual_share_ = cpu_share;
   if (is_starting_up() && cpu_share < full_at_) late = std::min(late, kLateTurn);
@@ -132,7 +132,7 @@ void StrainGauge::note(Nanos late, Nanos elapsed) {
   // A node that sleeps for most of a frame wakes to a frame's media, and reading that makes every turn late.
   // With that much time to sleep it is in no overload, though it may not be out of one yet.
   const bool rested = !overloaded_.on && elapsed - lost > kAmpleRest * lost;
-  overloaded_.note(age_, (late > kLateTurn && !rested) || brimming ? elapsed : -2 * elapsed);
+  overloaded_.note(age_, (late > kLateTurn && !rested) || brimming || shedding_ ? elapsed : -2 * elapsed);
   // Giving up a plane shows in the recent share at once, so this counts only what is left.
   const bool no_room = overloaded_.on && brimming && lasting_share() > kNoRoom;
   saturated_.note(age_, no_room ? elapsed / kSheddingTakes : -elapsed);

@@ -22,6 +22,12 @@ class StrainGauge {
 
   Strain strain() const { return strain_; }  // for any thread
 
+  double usual_share() const { return usual_share_; }  // of its host's CPUs, like the next
+  double latest_share() const { return latest_share_; }
+
+  // While a node has shed outputs, the room that this makes is for them, and not for the second plane.
+  void set_shedding(bool on) { shedding_ = on; }
+
   // Its network holds it up, which counts as being slow.
   void note_queue();
 
@@ -66,7 +72,9 @@ class StrainGauge {
   Alarm saturated_;
   Alarm swamped_;
   bool full_ = false;
+  bool shedding_ = false;
   bool share_explains_ = false;  // the last overload
+  double latest_share_ = 0;
   double recent_share_ = 0;
   double usual_share_ = 0;
   std::optional<Nanos> queued_at_;  // by `age_`: its last long wait in an overload

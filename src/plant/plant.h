@@ -228,8 +228,11 @@ struct Destination {
   Nanos tolerance{0};  // if stated, its essences may be this far apart, and not just one sample
   std::uint32_t unaligned_levels =
       0;  // a bit for each that plays whatever its clock, as far-off commentary may
+  std::uint8_t priority = kUsualPriority;  // the lowest are shed first, when a host cannot play them all
 
   static constexpr Nanos kAutoOffset{-1};
+  static constexpr std::uint8_t kUsualPriority = 3;
+  static constexpr std::uint8_t kHighestPriority = 5;
 
   OutputTimes times() const { return {rate, link_offset, offset_changes}; }
   bool is_unaligned(std::size_t level) const { return (unaligned_levels >> level & 1U) != 0; }

@@ -13,14 +13,15 @@ Destination outline_of(const Destination& whole) {
           .rate = whole.rate,
           .link_offset = whole.link_offset,
           .pruned_of_several = whole.has_several_levels(),
-          .offset_changes = whole.offset_changes};
+          .offset_changes = whole.offset_changes,
+          .priority = whole.priority};
 }
 
 bool is_outline_of(const Destination& outline, const Destination& whole) {
   return outline.removed == whole.removed && outline.rate == whole.rate &&
          outline.link_offset == whole.link_offset &&
          outline.pruned_of_several == whole.has_several_levels() &&
-         outline.offset_changes == whole.offset_changes;
+         outline.offset_changes == whole.offset_changes && outline.priority == whole.priority;
 }
 
 Rows<Destination> pruned_destinations(const Plant& plant, ProcessId self) {

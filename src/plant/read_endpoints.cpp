@@ -35,8 +35,8 @@ class EndpointReader {
   EndpointReader(const Attachments& attached, Plant& plant) : attached_(attached), plant_(plant) {}
 
   void add_destinations(const Fields& entry) {
-    allow_with_levels(
-        entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route", "tolerance"});
+    allow_with_levels(entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route",
+                              "tolerance", "priority"});
     std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels = read_levels(
@@ -58,7 +58,9 @@ class EndpointReader {
                             .first_route = Route(levels.size(), kNoFlow),
                             .stated_offset = offset,
                             .tolerance = entry.duration("tolerance", 21us, 10ms, 0ns),
-                            .unaligned_levels = read_unaligned(levels)};
+                            .unaligned_levels = read_unaligned(levels),
+                            .priority = static_cast<std::uint8_t>(entry.integer(
+                                "priority", 1, Destination::kHighestPriority, Destination::kUsualPriority))};
     for (std::size_t i = 0; i < names.size(); ++i) {
       const ProcessId node = nodes[host_index(i, names.size(), nodes.size())];
       plant_.processes[node].destinations.push_back(plant_.destination_ids.size());

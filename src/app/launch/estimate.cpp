@@ -5,6 +5,7 @@
 #include "host/runtime/pipes.h"
 #include "mesh/keepers.h"
 #include "node/core/feeds.h"
+#include "plant/cpu_costs.h"
 #include "plant/paths.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
@@ -12,11 +13,7 @@
 namespace fabric::launch {
 namespace {
 
-// Rough costs in CPU seconds, from profiles of Larkspur.
-constexpr double kPerBit = 0.045e-9;  // sent or received on a trunk
-constexpr double kPerTick = 40e-6;
-constexpr double kPerBitCaptured = 0.15e-9;
-constexpr double kPerBitPlayed = 0.1e-9;
+// As in plant/cpu_costs.h.
 constexpr double kPerPlainPacket = 3e-6;  // taken in or sent out
 constexpr double kBigShare = 0.4;         // of the costs a bit, for a big picture
 
@@ -55,7 +52,7 @@ class Tally {
   Tally(const Plant& plant, bool backfill, bool shared_memory)
       : sum{std::vector<double>(plant.links.size()),
             std::vector(plant.processes.size(),
-                        kPerTick / std::chrono::duration<double>(beat_period(plant)).count()),
+                        cpu_cost::kPerTick / std::chrono::duration<double>(beat_period(plant)).count()),
             std::vector<double>(plant.processes.size())},
         plant_(plant),
         paths_(plant),
@@ -67,8 +64,8 @@ class Tally {
 
   void capture(const Flow& flow) {
     const auto bits = static_cast<double>(trunk_bit_rate(flow.format));
-    sum.load[flow.node] +=
-        kPerBitCaptured * cost_share(flow.format) * bits + (flow.input ? plain_rtp_load(flow.format) : 0);
+    sum.load[flow.node] += cpu_cost::kPerBitCaptured * cost_share(flow.format) * bits +
+                           (flow.input ? plain_rtp_load(flow.format) : 0);
     sum.memory[flow.node] += kKeptByForwarder * kept_per_bit_ * bits;
     sum.memory[flow.node] += whole_pictures(flow.format);
     keep_past_use(flow.node, bits);
@@ -76,7 +73,7 @@ class Tally {
 
   void play(const Destination& destination, FlowId flow) {
     const auto bits = static_cast<double>(trunk_bit_rate(plant_.flows[flow].format));
-    sum.load[destination.node] += kPerBitPlayed * cost_share(plant_.flows[flow].format) * bits;
+    sum.load[destination.node] += cpu_cost::kPerBitPlayed * cost_share(plant_.flows[flow].format) * bits;
     if (feeds_.emplace(destination.node, flow).second)
       sum.memory[destination.node] +=
           (kKeptByFeed * kept_per_bit_ + bytes_per_bit(kept_past_use(plant_.flows[flow].format) - 40ms)) *
@@ -112,7 +109,7 @@ class Tally {
       const Port& hop = plant_.processes[at].ports[*port];
       sum.link_bits[hop.link] += bits;
       for (const ProcessId end : {at, hop.peer})
-        sum.load[end] += kPerBit * cost_share(plant_.flows[flow].format) * bits;
+        sum.load[end] += cpu_cost::kPerBit * cost_share(plant_.flows[flow].format) * bits;
       const bool piped = shared_memory_ && !plant_.flows[flow].format.big() &&
                          runtime::may_be_piped(plant_, plant_.links[hop.link]);
       const double own_bits = piped ? kPiped * bits : bits;

@@ -22,6 +22,7 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
       frame_ends_(plant, clock(), capture_),
       tight_routes_(plant, self, paths(), hurries(), frame_ends_),
       playout_(plant, self, io, clock(), feeds_, [this](const OutputFrame& frame) { edges_.write(frame); }),
+      shedding_(plant, self, feeds_, tight_routes_, playout_),
       head_starts_(plant, self, clock(), paths(), forwarder(), hurries()),
       agent_(plant, self, io, clock(), *this, now),
       panel_(plant, self, io, clock(), agent_, edges_, capture_) {
@@ -45,6 +46,7 @@ void NodeRole::take_edition(LocalTime now, const Plant& plant) {
   frame_ends_.take_edition(plant);
   tight_routes_.take_edition(plant);
   playout_.take_edition(plant, self_);
+  shedding_.take_edition(plant);
   agent_.follow_offsets();
   panel_.take_edition(plant, self_);
 
@@ -96,6 +98,8 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   const LocalTime frame_due = agent_.has_left()
                                   ? LocalTime::max()
                                   : playout_.poll(now, stalls().late(), sends() ? anyway() : now, agent_);
+  shedding_.poll(now, strain(), gauge().latest_share());
+  gauge().set_shedding(shedding_.any());
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);
   const LocalTime restate_due = tight_routes_.poll(now, clock().plant_time(now));
@@ -108,17 +112,9 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
                    edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
 }
 
-void NodeRole::hold(DestinationId destination, FlowId flow, FrameNumber from) {
-  feeds_.hold(now_, plant_->destinations[destination], flow, from);
-  tight_routes_.hold(destination, flow);
-}
-
-void NodeRole::release(DestinationId destination, FlowId flow) {
-  feeds_.release(plant_->destinations[destination], flow);
-  tight_routes_.release(destination, flow);
-}
-
+// A take to a shed output cuts on its frame, so that its salvo does not wait or split.
 bool NodeRole::complete(DestinationId destination, FlowId flow, FrameNumber frame) const {
+  if (playout_.is_shed(destination, frame)) return true;
   const Feed* feed = feeds_.find(flow);
   StampSpan stamps;
   return feed != nullptr && feed->check(feed->packing().parts(frame, plant_->destinations[destination].rate),
@@ -133,6 +129,7 @@ bool NodeRole::has_other_stream(DestinationId destination, FlowId flow, FrameNum
 }
 
 bool NodeRole::begun(DestinationId destination, FlowId flow, FrameNumber frame) const {
+  if (playout_.is_shed(destination, frame)) return true;
   const Feed* feed = feeds_.find(flow);
   return feed != nullptr &&
          feed->has(feed->packing().parts(frame, plant_->destinations[destination].rate).first);
@@ -143,11 +140,13 @@ FrameNumber NodeRole::next_frame(DestinationId destination) const {
 }
 
 Protection NodeRole::protection(DestinationId destination, FlowId flow) const {
+  if (shedding_.is_shed(destination)) return Protection::none;
   return feeds_.protection(now_, plant_->destinations[destination], flow,
                            playout_.punctuality(now_, destination, flow));
 }
 
 PlaneSet NodeRole::carriers(DestinationId destination, FlowId flow) const {
+  if (shedding_.is_shed(destination)) return {};
   const auto [red, blue] = feeds_.carriages(now_, plant_->destinations[destination], flow,
                                             playout_.punctuality(now_, destination, flow));
   return {red != Carriage::fails, blue != Carriage::fails};
@@ -167,6 +166,7 @@ void NodeRole::count(const CounterSink& sink) const {
   edges_.count(sink);
   feeds_.count(sink);
   playout_.count(sink);
+  shedding_.count(sink);
   agent_.count(sink);
   panel_.count(sink);
 }

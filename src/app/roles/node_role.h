@@ -8,6 +8,7 @@
 #include "node/core/haste.h"
 #include "node/core/lone_planes.h"
 #include "node/core/playout.h"
+#include "node/core/shedding.h"
 #include "node/edge/edges.h"
 #include "web/nmos_node/panel.h"
 
@@ -57,14 +58,17 @@ class NodeRole final : public Station, private MediaAccess {
   void on_confirmation(LocalTime /*now*/, PortId /*port*/, Run newest) override { feeds_.confirm(newest); }
   Input* open_input(FlowId flow);
 
-  void hold(DestinationId destination, FlowId flow, FrameNumber from) override;
-  void release(DestinationId destination, FlowId flow) override;
+  void hold(DestinationId destination, FlowId flow, FrameNumber from) override {
+    shedding_.hold(now_, destination, flow, from);
+  }
+  void release(DestinationId destination, FlowId flow) override { shedding_.release(destination, flow); }
   bool complete(DestinationId destination, FlowId flow, FrameNumber frame) const override;
   bool has_other_stream(DestinationId destination, FlowId flow, FrameNumber frame,
                         StreamTag named) const override;
   bool begun(DestinationId destination, FlowId flow, FrameNumber frame) const override;
   bool is_secure(DestinationId destination, FlowId flow, FrameNumber frame) const override {
-    return feeds_.is_secure(now_, plant_->destinations[destination], flow, frame);
+    return playout_.is_shed(destination, frame) ||
+           feeds_.is_secure(now_, plant_->destinations[destination], flow, frame);
   }
   FrameNumber next_frame(DestinationId destination) const override;
   FrameNumber unwritten_from(DestinationId destination) const override {
@@ -72,15 +76,15 @@ class NodeRole final : public Station, private MediaAccess {
   }
   Protection protection(DestinationId destination, FlowId flow) const override;
   std::size_t loss_spells(FlowId flow, Plane plane) const override {
-    return feeds_.loss_spells(now_, flow, plane);
+    return feeds_.find(flow) == nullptr ? 0 : feeds_.loss_spells(now_, flow, plane);
   }
   PlaneSet carriers(DestinationId destination, FlowId flow) const override;
   bool has_unfit_plane(DestinationId destination, std::span<const FlowId> route) const override {
     return lone_planes_.leave_one(*plant_, paths(), destination, route);
   }
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
-  bool is_swamped() const override { return strain() == Strain::swamped; }
-  bool is_giving_up_a_plane() const override { return strain() == Strain::overloaded; }
+  Strain own_strain() const override { return strain(); }
+  double cpu_share() const override { return gauge().usual_share(); }
   Nanos write_ahead() const override { return playout_.write_ahead().promised(); }
   bool input_unprotected(FlowId flow) const override;
   InputTrouble input_trouble(FlowId flow) const override;
@@ -99,6 +103,7 @@ class NodeRole final : public Station, private MediaAccess {
   FrameEnds frame_ends_;
   TightRoutes tight_routes_;
   Playout playout_;
+  Shedding shedding_;
   HeadStarts head_starts_;
   Agent agent_;
   nmos_node::Panel panel_;

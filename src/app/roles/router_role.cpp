@@ -1,5 +1,8 @@
 #include "app/roles/router_role.h"
 
+#include "base/io/sabotage.h"
+#include "node/core/cadence.h"
+
 namespace fabric {
 namespace {
 
@@ -10,15 +13,20 @@ constexpr std::size_t kMostQueuedBytes = 1 << 20;
 
 RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : Station(plant, self, io, now),
+      plant_(&plant),
       heartbeat_(plant, self, io, now),
       head_starts_(plant, self, clock(), paths(), forwarder(), hurries()),
       priority_(plant.processes[self].clock.priority) {
   heartbeat_.on_head_start = std::bind_front(&HeadStarts::on_notice, &head_starts_);
   heartbeat_.on_standby = std::bind_front(&HeadStarts::on_standby, &head_starts_);
   heartbeat_.report_stalls(stalls());
+  heartbeat_.add_to_report = [this](pb::Report& report) {
+    report.set_cpu_percent(static_cast<std::uint32_t>(100 * gauge().usual_share()));
+  };
 }
 
 void RouterRole::take_edition(LocalTime now, const Plant& plant) {
+  plant_ = &plant;
   Station::take_edition(now, plant);
   head_starts_.take_edition(plant);
   heartbeat_.take_edition(plant);
@@ -36,6 +44,9 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
       !datagrams.bytes.empty() && wire::TrunkKind{datagrams.bytes.front()} == wire::TrunkKind::copy;
   const auto sent_by = [&](const Run& run) { return copy ? forwarder().kernel().has_sent(run) : 0; };
   receive(now, port, datagrams, expect, [&](std::span<Run> runs, bool live) {
+    // One that has no time for its queue would otherwise stay that far behind, and deliver nothing in time.
+    const bool drops = live && !copy && !runs.empty() && strain() >= Strain::saturated &&
+                       is_past_use(now, runs.front()) && !SABOTAGED("late-media-forwarded");
     for (Run& run : runs) {
       if (!gate.open()) {
         gate.pass(run.stamp);
@@ -44,6 +55,8 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
       packets_received_ += run.count;
       if (!joins().comes_from(run.stream, port)) {
         packets_unwanted_ += run.count;
+      } else if (drops && is_past_use(now, run)) {
+        packets_too_late_ += run.count;
       } else if (!live) {
         forwarder().forward_backlog(now, run, hold);
       } else if (kept) {
@@ -59,6 +72,20 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
   if (queued_bytes_ < kMostQueuedBytes) return;
   queued_bytes_ = 0;
   forget_early(now);
+}
+
+// Whether no destination could play it. What seems far older than any queue holds is of another time.
+bool RouterRole::is_past_use(LocalTime now, const Run& run) const {
+  constexpr Nanos kLongestQueue = 1s;
+  if (!clock().locked() || run.stream >= streams().count()) return false;
+  const Flow& flow = plant_->flows[streams().flow(run.stream)];
+  if (flow.removed) return false;
+  const Packing packing(flow.format);
+  const PlantTime useful_from = clock().plant_time(now) - forwarder().retention();
+  const auto ends_before = [&](PlantTime time) {
+    return wrapped_lead(run.end(), static_cast<std::uint32_t>(packing.first_at(time).value)) <= 0;
+  };
+  return ends_before(useful_from) && !ends_before(useful_from - kLongestQueue);
 }
 
 void RouterRole::on_confirmation(LocalTime now, PortId port, Run newest) {
@@ -93,6 +120,7 @@ void RouterRole::count(const CounterSink& sink) const {
   heartbeat_.contacts().users()->count(sink);
   sink("packets_received", packets_received_ + forwarder().kernel().packets_unseen());
   sink("packets_unwanted", packets_unwanted_);
+  sink("packets_too_late", packets_too_late_);
 }
 
 }  // namespace fabric

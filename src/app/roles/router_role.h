@@ -21,8 +21,10 @@ class RouterRole final : public Station {
  private:
   LocalTime work(LocalTime now, bool tick) override;
   void on_confirmation(LocalTime now, PortId port, Run newest) override;
+  bool is_past_use(LocalTime now, const Run& run) const;
   void follow_drain(LocalTime now, bool drained);
 
+  const Plant* plant_;
   Heartbeat heartbeat_;
   HeadStarts head_starts_;
   std::uint8_t priority_;  // of its clock, unless it is drained
@@ -30,6 +32,7 @@ class RouterRole final : public Station {
   std::size_t queued_bytes_ = 0;
   std::uint64_t packets_received_ = 0;
   std::uint64_t packets_unwanted_ = 0;
+  std::uint64_t packets_too_late_ = 0;
 };
 
 }  // namespace fabric

@@ -19,8 +19,9 @@ enum class Mark : std::uint8_t {
   other_stream = 8,       // its spare input carried another stream than the one that its route names
   oversized = 9,          // it is compressed, and the level has no room for this frame
   no_such_channels = 10,  // since a change to the plant, its flow's channels do not fill it
+  shed = 11,              // its node has given it up, for want of CPU time
 };
-inline constexpr Mark kLastMark = Mark::no_such_channels;
+inline constexpr Mark kLastMark = Mark::shed;
 
 constexpr std::string_view describe(Mark mark) {
   constexpr std::string_view kTexts[] = {"",
@@ -33,7 +34,8 @@ constexpr std::string_view describe(Mark mark) {
                                          "it is out of step with another foreign stream",
                                          "its input has another stream than the one that was routed",
                                          "its frames are larger than the destination's max_bit_rate allows",
-                                         "its source's channels no longer fit it"};
+                                         "its source's channels no longer fit it",
+                                         "it is shed, since its node has no CPU time for all its outputs"};
   return kTexts[static_cast<std::size_t>(mark)];
 }
 

@@ -1,8 +1,11 @@
 #include "node/core/haste.h"
 
 #include <bit>
+#include <boost/container_hash/hash.hpp>
 
+#include "base/io/sabotage.h"
 #include "plant/timetable.h"
+#include "plant/timing.h"
 
 namespace fabric {
 namespace {
@@ -141,12 +144,34 @@ void TightRoutes::release(DestinationId destination, FlowId flow) {
   changed_.push_back(destination);
 }
 
-std::vector<wire::Hurry> TightRoutes::judge(DestinationId id, const Destination& destination,
-                                            const std::vector<FlowId>& flows) const {
+std::span<const FlowId> TightRoutes::flows_of(DestinationId destination) const {
+  const auto found = held_.find(destination);
+  return found == held_.end() ? std::span<const FlowId>() : found->second.flows;
+}
+
+// A machine that is short of CPU time makes its links measure longer. To hurry for that would wake every
+// process on the way more often, itself among them. So there it is done only if it makes the frame, and not
+// for slack.
+bool TightRoutes::is_worth_hurrying(const Destination& destination, FlowId flow, bool confirms,
+                                    const std::vector<Port>& path, Held& held) const {
+  if (!needs_hurry(*plant_, destination, flow, confirms, path)) return false;
+  std::vector<Port> stated = path;
+  for (Port& port : stated) port.deviation = port.skew = 0ns;
+  if (needs_hurry(*plant_, destination, flow, confirms, stated) || SABOTAGED("strain-hurries")) return true;
+  held.hangs_on_strain = true;
+  return paths_.worst_strain(self_, path) == Strain::none ||
+         (slot_arrival(*plant_, flow, destination.rate, confirms, path) > destination.link_offset &&
+          live_transit(*plant_, flow, path) <= destination.link_offset);
+}
+
+void TightRoutes::judge(DestinationId id, const Destination& destination, Held& held) const {
+  const std::vector<FlowId>& flows = held.flows;
   const Streams streams(*plant_);
   const bool two_clocks = std::ranges::any_of(
       flows, [&](FlowId flow) { return plant_->flows[flow].node != plant_->flows[flows.front()].node; });
-  std::vector<wire::Hurry> hurries;
+  held.hurries.clear();
+  held.links = 0;
+  held.hangs_on_strain = false;
   Nanos all_come{0};
   for (const FlowId flow : flows) {
     Nanos comes = Nanos::max();
@@ -162,13 +187,14 @@ std::vector<wire::Hurry> TightRoutes::judge(DestinationId id, const Destination&
       if (!destination.planes.has(plane)) continue;
       const std::vector<Port> path = paths_.path(self_, flow, plane);
       if (path.empty() && plant_->flows[flow].node != self_) continue;
-      if (!needs_hurry(*plant_, destination, flow, confirms, path)) {
+      if (!is_worth_hurrying(destination, flow, confirms, path, held)) {
         comes = std::min(comes, slot_arrival(*plant_, flow, destination.rate, confirms, path));
         continue;
       }
       const Schedule schedule = schedule_hurry(*plant_, destination, flow, confirms, path);
       comes = std::min(comes, schedule.arrives);
-      wire::Hurry& hurry = hurries.emplace_back();
+      for (const Port& port : path) boost::hash_combine(held.links, port.link);
+      wire::Hurry& hurry = held.hurries.emplace_back();
       hurry.set_stream(streams.of(flow, plane));
       hurry.set_rate_num(destination.rate.num);
       hurry.set_rate_den(destination.rate.den);
@@ -181,7 +207,6 @@ std::vector<wire::Hurry> TightRoutes::judge(DestinationId id, const Destination&
     if (comes != Nanos::max()) all_come = std::max(all_come, comes);
   }
   on_timing(id, all_come);
-  return hurries;
 }
 
 void TightRoutes::ask(LocalTime now, const wire::Hurry& hurry) {
@@ -190,23 +215,25 @@ void TightRoutes::ask(LocalTime now, const wire::Hurry& hurry) {
 }
 
 // Until a link offset has finished growing, its route is hurried as the shorter one needs.
-std::vector<wire::Hurry> TightRoutes::judge_at(PlantTime time, DestinationId id,
-                                               const std::vector<FlowId>& flows) {
+void TightRoutes::judge_at(PlantTime time, DestinationId id, Held& held) {
   const Destination& destination = plant_->destinations[id];
   const Nanos shortest = destination.times().shortest_from(time);
-  if (shortest == destination.link_offset) return judge(id, destination, flows);
+  if (shortest == destination.link_offset) return judge(id, destination, held);
   growing_.emplace(destination.times().settled_at(), id);
   Destination meanwhile = destination;
   meanwhile.link_offset = shortest;
-  return judge(id, meanwhile, flows);
+  judge(id, meanwhile, held);
 }
 
 LocalTime TightRoutes::poll(LocalTime now, PlantTime time) {
   while (!growing_.empty() && growing_.begin()->first <= time)
     changed_.push_back(growing_.extract(growing_.begin()).value().second);
   const bool moved = std::exchange(paths_version_, paths_.version()) != paths_.version();
-  if (moved) {
-    for (const auto& [id, held] : held_) changed_.push_back(id);
+  const bool restates = abs(now - restated_at_) >= kHurryPeriod;
+  if (moved || (restates && std::exchange(strains_, paths_.strains()) != paths_.strains())) {
+    for (const auto& [id, held] : held_) {
+      if (moved || held.hangs_on_strain) changed_.push_back(id);
+    }
   }
   if (!to_repeat_.empty() && abs(now - asked_at_) >= kFirstRepeat) {
     for (const wire::Hurry& hurry : std::exchange(to_repeat_, {})) ask(now, hurry);
@@ -215,16 +242,21 @@ LocalTime TightRoutes::poll(LocalTime now, PlantTime time) {
   changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
   for (const DestinationId id : std::exchange(changed_, {})) {
     Held& held = held_[id];
-    const std::vector<wire::Hurry> before = std::exchange(held.hurries, judge_at(time, id, held.flows));
+    const std::vector<wire::Hurry> before = std::exchange(held.hurries, {});
+    const std::size_t links = held.links;
+    judge_at(time, id, held);
+    // A fresh hurry is answered at once all along its path, so news of some other link must set off none.
+    const bool rerouted = moved && (held.links != links || SABOTAGED("strain-hurries"));
     for (wire::Hurry hurry : held.hurries) {
-      if (!moved && std::ranges::any_of(before, std::bind_front(asks_the_same, std::cref(hurry)))) continue;
+      if (!rerouted && std::ranges::any_of(before, std::bind_front(asks_the_same, std::cref(hurry))))
+        continue;
       if (to_repeat_.empty()) asked_at_ = now;
       to_repeat_.push_back(hurry);
       hurry.set_fresh(true);
       ask(now, hurry);
     }
   }
-  if (abs(now - restated_at_) >= kHurryPeriod) {
+  if (restates) {
     restated_at_ = now;
     for (const auto& [id, held] : held_) {
       for (const wire::Hurry& hurry : held.hurries) ask(now, hurry);

@@ -79,6 +79,7 @@ class TightRoutes {
   void take_edition(const Plant& plant);
   void hold(DestinationId destination, FlowId flow);
   void release(DestinationId destination, FlowId flow);
+  std::span<const FlowId> flows_of(DestinationId destination) const;  // one for each hold
 
   // Hurries what needs it. Returns when to restate that.
   LocalTime poll(LocalTime now, PlantTime time);
@@ -91,11 +92,14 @@ class TightRoutes {
   struct Held {
     std::vector<FlowId> flows;
     std::vector<wire::Hurry> hurries;
+    std::size_t links = 0;         // a hash of those that the hurries pass
+    bool hangs_on_strain = false;  // whether one of its flows is hurried
   };
 
-  std::vector<wire::Hurry> judge(DestinationId id, const Destination& destination,
-                                 const std::vector<FlowId>& flows) const;
-  std::vector<wire::Hurry> judge_at(PlantTime time, DestinationId id, const std::vector<FlowId>& flows);
+  bool is_worth_hurrying(const Destination& destination, FlowId flow, bool confirms,
+                         const std::vector<Port>& path, Held& held) const;
+  void judge(DestinationId id, const Destination& destination, Held& held) const;
+  void judge_at(PlantTime time, DestinationId id, Held& held);
   void ask(LocalTime now, const wire::Hurry& hurry);
 
   const Plant* plant_;
@@ -107,6 +111,7 @@ class TightRoutes {
   std::set<std::pair<PlantTime, DestinationId>> growing_;  // link offsets, by when each will have settled
   std::vector<DestinationId> changed_;
   std::uint64_t paths_version_ = 0;
+  std::vector<Strain> strains_;  // as last judged by
   std::vector<wire::Hurry> to_repeat_;
   LocalTime asked_at_;
   LocalTime restated_at_;

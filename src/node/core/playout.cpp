@@ -30,6 +30,8 @@ constexpr Nanos kShortGap = 2s;
 
 constexpr Nanos kDateWait = 2s;
 
+constexpr Nanos kStillComing = 1s;  // a flow that is further behind than this has stopped
+
 constexpr std::size_t kFeedsLead = 3;  // destinations
 
 // Big pictures are drawn so many at a time, and then published. That is enough to share among threads.
@@ -44,17 +46,22 @@ bool fits(const Format& flow, const Format& level) {
   return flow.rate == level.rate && flow.max_frame_bytes() == level.max_frame_bytes();
 }
 
-std::size_t write_blank(Rate rate, const Format& format, FrameNumber frame, Bytes black_frame,
-                        MutableBytes out) {
+std::size_t blank_bytes(Rate rate, const Format& format, FrameNumber frame, Bytes black_frame) {
   if (format.essence == Essence::data) return 0;
-  if (format.compressed()) return std::ranges::copy(black_frame, out.begin()).out - out.begin();
-  if (format.essence == Essence::video) {
-    wire::fill_black(format, out.first(format.max_frame_bytes()));
-    return format.max_frame_bytes();
+  if (format.essence == Essence::video)
+    return format.compressed() ? black_frame.size() : format.max_frame_bytes();
+  return (first_sample(frame + 1, rate) - first_sample(frame, rate)) * format.instant_bytes();
+}
+
+// It will do for any frame, though some have a sample more than others.
+void write_blank(const Format& format, Bytes black_frame, MutableBytes room) {
+  if (format.essence == Essence::audio) {
+    std::ranges::fill(room, 0);
+  } else if (format.compressed()) {
+    std::ranges::copy(black_frame, room.begin());
+  } else if (format.essence == Essence::video) {
+    wire::fill_black(format, room.first(format.max_frame_bytes()));
   }
-  const std::int64_t samples = first_sample(frame + 1, rate) - first_sample(frame, rate);
-  std::memset(out.data(), 0, samples * format.instant_bytes());
-  return samples * format.instant_bytes();
 }
 
 }  // namespace
@@ -258,7 +265,10 @@ LocalTime Playout::poll(LocalTime now, Nanos late, LocalTime anyway, Switcher& s
   for (Group& group : groups_) {
     if (other_time && group.frame > frame_to_resume_at(group, time)) {
       const FrameNumber frame = frame_to_resume_at(group, time);
-      for (const std::size_t index : group.members) set_next_frame(outputs_[index].id, frame);
+      for (const std::size_t index : group.members) {
+        set_next_frame(outputs_[index].id, frame);
+        if (outputs_[index].shed_until != kShedForNow) outputs_[index].shed_until = {};
+      }
       begin_frame(group, frame);
     }
     advance(now, time, switcher, group, FrameNumber{std::numeric_limits<std::int64_t>::max()});
@@ -373,7 +383,7 @@ void Playout::draw_ahead(Group& group, std::span<const Settled> some, bool last_
   const Format& format = group.formats.front();
   std::vector<BigSlots::Wanted> wanted;
   for (const Settled& settled : some) {
-    const FlowId flow = settled.flows.front();
+    const FlowId flow = group.frame < outputs_[settled.index].shed_until ? kNoFlow : settled.flows.front();
     const Feed* feed = flow == kNoFlow ? nullptr : feeds_.find(flow);
     StampSpan stamps;
     const bool whole = feed != nullptr && fits(feed->packing().format(), format) &&
@@ -390,6 +400,7 @@ void Playout::draw_ahead(Group& group, std::span<const Settled> some, bool last_
 
 // When media is late every frame is tried several times, and fetching for those tries would make it later.
 void Playout::prefetch_for(Group& group, const Settled& settled) const {
+  if (group.frame < outputs_[settled.index].shed_until) return;
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     const Feed* feed = settled.flows[i] == kNoFlow ? nullptr : feeds_.find(settled.flows[i]);
     if (feed == nullptr) continue;
@@ -426,7 +437,9 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
                                              switcher.stream_named(output.id, group.frame, i)));
   }
   write(settled.index, group, frame);
-  note_needs(clock_.plant_time(now), settled.index, group);
+  const PlantTime time = clock_.plant_time(now);
+  note_needs(time, settled.index, group);
+  note_fate(time, output, group);
   output.next = group.frame + 1;
   output.skipped = 0;
   switcher.played(now, frame);
@@ -447,6 +460,10 @@ bool Playout::gather(LocalTime now, const Switcher& switcher, Group& group, cons
     part.unaligned = (outputs_[settled.index].unaligned_levels >> i & 1U) != 0;
     if (level.flow == kNoFlow) {
       level.mark = settled.route != nullptr ? Mark::unrouted : Mark::no_routes_yet;
+      continue;
+    }
+    if (group.frame < outputs_[settled.index].shed_until) {
+      level.mark = Mark::shed;
       continue;
     }
     level.mark = Mark::missing;
@@ -587,6 +604,25 @@ void Playout::note_needs(PlantTime now, std::size_t index, const Group& group) {
   }
 }
 
+// A source that has stopped is no sign of a lack of CPU time.
+void Playout::note_fate(PlantTime now, const Output& output, const Group& group) {
+  if (group.frame < output.shed_until) return;
+  bool lost = now > group.due + kOnTime;
+  for (std::size_t i = 0; i < group.formats.size() && !output.was_whole; ++i) {
+    const Mark mark = levels_[i].mark;
+    const Feed* feed = parts_[i].feed;
+    lost |= (mark == Mark::missing || mark == Mark::incomplete || mark == Mark::clock_unconfirmed) &&
+            feed != nullptr && feed->packing().packet_start(feed->last_stored()) > group.start - kStillComing;
+  }
+  frames_due_ += output.skipped + 1;
+  frames_lost_ += output.skipped + (lost ? 1 : 0);
+}
+
+double Playout::take_share_lost() {
+  const auto due = static_cast<double>(std::max<std::int64_t>(std::exchange(frames_due_, 0), 1));
+  return static_cast<double>(std::exchange(frames_lost_, 0)) / due;
+}
+
 // Whether the level being put together is just its flow's bytes, and enough of them to be worth a look-up.
 bool Playout::is_shareable(std::size_t index, const Group& group, std::size_t level) const {
   constexpr std::size_t kLeastShared = 4096;
@@ -619,6 +655,11 @@ void Playout::write(std::size_t index, Group& group, const OutputFrame& frame) {
   if (kept.frame != frame.frame) kept.due = group.times().due(kept.frame);
   const MutableBytes slot = ring_.begin(index);
   MutableBytes rest = slot;
+  // A shed output's slots are soon all blank, and its frames then cost only their headers.
+  Output& output = outputs_[index];
+  if (group.frame >= output.shed_until) output.blank_slots = 0;
+  const bool is_blank = output.blank_slots == RingWriter::kMostSlots && !group.big;
+  if (group.frame < output.shed_until && output.blank_slots < RingWriter::kMostSlots) ++output.blank_slots;
   bool marked = false;
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     OutputLevel& level = levels_[i];
@@ -633,9 +674,9 @@ void Playout::write(std::size_t index, Group& group, const OutputFrame& frame) {
           room.first(drawn ? parts_[i].feed->picture(frame.frame).size() : copy_level(group, i, room));
     } else {
       const Bytes black = outputs_[index].levels[i].black_frame;
-      level.bytes = room.first(drawn && !format.compressed()
-                                   ? format.max_frame_bytes()
-                                   : write_blank(group.rate, format, kept.frame, black, room));
+      if (!is_blank && (!drawn || format.compressed()))
+        write_blank(format, black, room.first(RingWriter::level_room(format)));
+      level.bytes = room.first(blank_bytes(group.rate, format, kept.frame, black));
     }
     if (is_shareable(index, group, i))
       group.originals[{level.flow, i}] = {ring_.shared_offset(index), level.bytes};

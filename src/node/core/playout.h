@@ -18,6 +18,8 @@ using FrameSink = std::function<void(const OutputFrame&)>;
 
 class Playout {
  public:
+  static constexpr FrameNumber kShedForNow{std::numeric_limits<std::int64_t>::max()};
+
   // `sent_out` is given the frames of destinations that also have plain RTP outputs.
   Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds, FrameSink sent_out);
 
@@ -33,6 +35,17 @@ class Playout {
   }
 
   void set_strain(Strain strain) { strain_ = strain; }
+
+  // Its frames before that one are written as shed, and need no media.
+  void shed_until(DestinationId destination, FrameNumber frame) {
+    outputs_[index_of_[destination]].shed_until = frame;
+  }
+  bool is_shed(DestinationId destination, FrameNumber frame) const {
+    return frame < outputs_[index_of_[destination]].shed_until;
+  }
+
+  // Of the frames that were to play since the last call: those that were skipped or late, or whose media was.
+  double take_share_lost();
 
   WriteAhead& write_ahead() { return write_ahead_; }
   const WriteAhead& write_ahead() const { return write_ahead_; }
@@ -73,6 +86,8 @@ class Playout {
     bool maps = false;  // one of those has a `pick` or an `into`
     Nanos tolerance{0};
     std::uint32_t unaligned_levels = 0;  // as in Destination
+    FrameNumber shed_until = {};
+    std::uint32_t blank_slots = 0;  // written in a row as shed, up to all that its ring has
   };
 
   // A level of a published slot, which others of its group may name in place of a copy.
@@ -152,6 +167,7 @@ class Playout {
   Agreement judge(const Group& group, std::size_t earlier, std::size_t later, Nanos tolerance,
                   bool last_chance) const;
   void note_needs(PlantTime now, std::size_t index, const Group& group);
+  void note_fate(PlantTime now, const Output& output, const Group& group);
   bool is_shareable(std::size_t index, const Group& group, std::size_t level) const;
   const Original* original_for(std::size_t index, const Group& group, std::size_t level, FlowId flow) const;
   void write(std::size_t index, Group& group, const OutputFrame& frame);
@@ -188,7 +204,9 @@ class Playout {
   bool rehearsing_ =
       false;  // in stand-ins for its rings, which only RTP outputs read and which will not last
   std::optional<LocalTime> timed_since_;
-  mutable PlantTime told_by_;  // the frame being put together waits for testimony until then
+  mutable PlantTime told_by_;    // the frame being put together waits for testimony until then
+  std::int64_t frames_due_ = 0;  // since take_share_lost(), like the next
+  std::int64_t frames_lost_ = 0;
   std::uint64_t frames_written_ = 0;
   std::uint64_t frames_marked_ = 0;
   std::uint64_t frames_skipped_ = 0;

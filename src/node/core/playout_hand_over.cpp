@@ -19,6 +19,7 @@ void Playout::reopen_rings(const Plant& plant, ProcessId self) {
   ring_ = RingWriter(plant, self, io_);
   ring_.take_edition(plant, self);
   big_slots_.start_afresh();
+  for (Output& output : outputs_) output.blank_slots = 0;
   rehearsing_ = false;
   frames_written_ = frames_marked_ = frames_skipped_ = 0;  // those of the rehearsal were never output
 }

@@ -56,7 +56,8 @@ class Comparison {
   void add_retuned_destinations() {
     for (const DestinationId id : present(before_.destinations)) {
       const Destination& row = after_.destinations[id];
-      if (!row.removed && row.unaligned_levels != before_.destinations[id].unaligned_levels)
+      if (!row.removed && (row.unaligned_levels != before_.destinations[id].unaligned_levels ||
+                           row.priority != before_.destinations[id].priority))
         found_.push_back({"retune", "destination", row.name});
     }
   }
