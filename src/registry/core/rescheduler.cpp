@@ -40,6 +40,10 @@ std::vector<std::pair<SalvoKey, Rescheduler::Misses>> Rescheduler::open_misses()
       if (take == takes.end() || take->named_by != report.named_by()) continue;
       // A node whose clock has jumped ahead passes frames that are still to come.
       if (due_at(context_.plant.destinations[id], take->frame) > soon) continue;
+      // Each new frame is an entry, pushes and reports, and a node with no CPU time would miss that one too.
+      if (take->reschedules > 0 && context_.transit.paths().strain(node) >= Strain::saturated &&
+          due_at(context_.plant.destinations[id], take->frame) > context_.time() - timing::kStarvation)
+        continue;
       open[key][id] = &report;
     }
   }

@@ -134,6 +134,15 @@ class Inquiry {
     }
     if (std::ranges::none_of(route, is_flow))
       return add({.cause = "nothing is routed to it", .remedy = "take a source"});
+    if (output.mark == Mark::shed) {
+      return add(
+          {.hop = plant_.processes[spec_.node].name,
+           .cause = fmt::format(
+               "its node has no CPU time for all its outputs, and has shed this one, whose priority is {}",
+               spec_.priority),
+           .remedy = "it returns by itself when there is room; give that host more CPUs, disconnect other "
+                     "outputs, or raise its `priority`"});
+    }
     const FlowId marked = whole_flow(route[output.marked_level]);
     if (output.mark != Mark::none) find_obstacles(route);
     if (!out_.findings.empty()) return;

@@ -86,7 +86,8 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
             .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h),
             .absent = sorted_or_null(report.absent_flows()),
             .unprotected = sorted_or_null(report.unprotected_flows()),
-            .version = report.version()};
+            .version = report.version(),
+            .cpu_share = report.cpu_percent() / 100.0};
   for (int plane = 0; plane < std::min<int>(report.plane_bounds_size(), std::size(kPlanes)); ++plane)
     latest.plane_bounds[plane] = std::clamp<Nanos>(Nanos{report.plane_bounds(plane)}, 0s, 1h);
   if (!report.gateways().empty())

@@ -33,6 +33,7 @@ struct LatestReport {
   std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
   std::shared_ptr<const std::vector<pb::GatewayReport>> gateways;  // null if there are none
   std::string version;
+  double cpu_share = 0;                // of its host
   std::vector<ProcessId> unanswering;  // replicas that it cannot reach, or cannot hear
 
   // From a replica, while one is drained: the replicas and nodes that have not answered it since that drain.

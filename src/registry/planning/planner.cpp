@@ -4,6 +4,7 @@
 
 #include "control/codec.h"
 #include "control/timing.h"
+#include "registry/planning/cpu_forecast.h"
 #include "registry/planning/intents.h"
 #include "registry/planning/spare_streams.h"
 #include "registry/planning/trust.h"
@@ -70,6 +71,13 @@ Plan Planner::survey(const SalvoRequest& request) {
 
 // Only the leader knows in which order salvos get a link.
 std::optional<Plan> Planner::worth_hinting(const SalvoRequest& request) {
+  // Its hints alone would overload the hosts.
+  if (const CpuForecast cpus(context_, request, false); cpus.is_in_doubt()) {
+    Plan tried = check_routes(request, Check::capacity);
+    const bool fits = cpus.refusal().empty();
+    under_way_.release(request, tried);
+    if (!fits) return std::nullopt;
+  }
   Plan plan = survey(request);
   const bool doomed = request.require_all &&
                       std::ranges::count(plan.result.routes, TakeState::rejected, &RouteResult::state) > 0;
@@ -108,6 +116,7 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted, co
                    const Armed* armed) {
   context_.reservations.finish(context_.time());
   const bool roomy = is_roomy(request);
+  const CpuForecast cpus(context_, request, found_valid != nullptr);
   Plan plan = check_routes(request, Check::everything, found_valid);
   plan.roomy = roomy;
   plan.undecided = plan.undecided || under_way_.contests_a_port(request);
@@ -132,6 +141,8 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted, co
     reject_all(request, plan, Refusal::invalid, "every route was rejected");
   } else if (request.require_all && std::cmp_less(accepted, request.routes.size())) {
     reject_all(request, plan, Refusal::invalid, "all routes were required, and another was rejected");
+  } else if (const auto shortage = cpus.refusal(); !shortage.empty()) {
+    reject_all(request, plan, Refusal::invalid, shortage);
   } else if (request.frame && *request.frame <= frame_at(now, plant_.house_rate)) {
     reject_all(request, plan, Refusal::too_late,
                fmt::format("frame {} is past: the plant is at frame {}", request.frame->value,

@@ -42,6 +42,9 @@ std::string check_strain(Context& context, const RouteRequest& route, PlantTime 
     return {};
   const auto name_of = [&](ProcessId process) { return context.plant.processes[process].name; };
   const ProcessId node = context.plant.destinations[route.destination].node;
+  if (seen.mark == Mark::shed)
+    return fmt::format("it is shed, since its node, \"{}\", cannot keep up with all its outputs",
+                       name_of(node));
   if (paths.strain(node) == Strain::swamped && (seen.losses.frames > 0 || seen.mark > Mark::no_routes_yet))
     return fmt::format("its node, \"{}\", cannot keep up even on one plane", name_of(node));
   for (const FlowId flow : route.flows) {
