@@ -145,6 +145,14 @@ boost::json::object report_findings(const Verdict& verdict, const Usage& spent, 
   report["cores"] = spent.cpu_seconds / to_seconds(length);
   report["rss_mib"] = spent.peak_rss_mib;
   report["pss_mib"] = spent.pss_mib;
+  if (const WorkDone& work = spent.work; work.wake_ups > 0) {
+    const auto rate = [&](std::uint64_t count) { return static_cast<double>(count) / to_seconds(length); };
+    report["work_per_s"] = {{"report_bytes", rate(work.report_bytes)},
+                            {"control_messages", rate(work.control_messages)},
+                            {"trunk_sends", rate(work.trunk_sends)},
+                            {"trunk_bytes", rate(work.trunk_bytes)},
+                            {"wake_ups", rate(work.wake_ups)}};
+  }
   if (unasked > 0) {
     add_violation(report, {"drill", "unasked", "registry", verdict.seconds,
                            fmt::format("it answered too slowly for {} salvos to be looked up", unasked)});

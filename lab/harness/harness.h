@@ -20,8 +20,11 @@ struct Usage {
   double cpu_seconds = 0;
   double peak_rss_mib = 0;
   double pss_mib = 0;  // now, with each shared page counted once
+  WorkDone work = {};  // only in a simulation
 
-  Usage since(const Usage& before) const { return {cpu_seconds - before.cpu_seconds, peak_rss_mib, pss_mib}; }
+  Usage since(const Usage& before) const {
+    return {cpu_seconds - before.cpu_seconds, peak_rss_mib, pss_mib, work.since(before.work)};
+  }
   Usage& operator+=(const Usage& other) {
     cpu_seconds += other.cpu_seconds;
     peak_rss_mib += other.peak_rss_mib;

@@ -101,6 +101,7 @@ class SimulatedPlant final : public Harness {
 
   Usage usage() override {
     Usage usage = usage_of(getpid());
+    usage.work = world_.counted();
     if (world_.work_costs_time()) usage.cpu_seconds = to_seconds(world_.work_done());
     return usage;
   }

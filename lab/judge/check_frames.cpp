@@ -194,18 +194,28 @@ class FrameCheck {
     }
   }
 
+  bool lacks_cpus(TrueTime due) const {
+    const Window lately{due - kAftermath, due};
+    const auto starved = hearing_.faults.starvation.find(destination_.node);
+    const auto is_then = [&](Window time) { return time.from <= lately.until && time.until >= lately.from; };
+    return meets(hearing_.faults.full_cpus, lately) ||
+           (starved != hearing_.faults.starvation.end() && std::ranges::any_of(starved->second, is_then));
+  }
+
   void check_excuses(const FrameSpan& run) {
     const Excuses excuses(hearing_, destination_, tape_, run);
     std::int64_t frames = 0;
     std::int64_t counted = 0;  // of those, in the measured time
     std::int64_t faulted = 0;  // during a fault
     std::int64_t stalled = 0;  // and of those, while the host stalled
+    std::int64_t shed = 0;     // while its node was short of CPU time. They are lost all the same
     TrueTime first;
     for (std::int64_t frame = run.frame; frame < run.end; ++frame) {
       const TrueTime due = due_of(run, frame);
       if (due < measured_.from || due >= stay_.until || excuses.cover(due) || kept_.overtakes(run, frame))
         continue;
       if (frames++ == 0) first = due;
+      shed += run.mark == Mark::shed && lacks_cpus(due) ? 1 : 0;
       if (frame >= first_ && frame < end_ && !is_idle(run)) {  // as for the total
         ++counted;
         verdict_.spared.unexcused += 1 - count_spoiled(run, frame, frame + 1);
@@ -216,7 +226,7 @@ class FrameCheck {
     }
     verdict_.unproven_frames += stalled;
     verdict_.unexcused += counted;
-    if (run.flaw != Flaw::late) muted_ += frames * tape_.grid().period();
+    if (run.flaw != Flaw::late) muted_ += (frames - shed) * tape_.grid().period();
     if (frames == 0) return;
     if (counted > 0) verdict_.unexcused_by_second[(first - hearing_.measured.from) / 1s] += counted;
     if (!hearing_.options.strict && muted_ < kLastingMute && faulted == stalled) return;

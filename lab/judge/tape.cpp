@@ -45,6 +45,8 @@ std::string cause_of(Flaw flaw, Mark mark) {
       return "marked_oversized";
     case Mark::no_such_channels:
       return "marked_no_such_channels";
+    case Mark::shed:
+      return "marked_shed";
   }
   return "marked_" + std::to_string(static_cast<int>(mark));
 }

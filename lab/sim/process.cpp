@@ -162,6 +162,7 @@ void SimulatedProcess::wake() {
 
 void SimulatedProcess::take_in(TrueTime now) {
   charge(cost::kWakeUp);
+  ++world_.counted().wake_ups;
   faults_.act_out(now, oscillator_, machine());
   const LocalTime local = oscillator_.read(now);
   const std::array inboxes{&quiet_, &live_, &waking_};
@@ -228,6 +229,8 @@ void SimulatedProcess::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   if (!on_air_) return;
   assert(datagrams.bytes.size() <= kMaxBatchBytes && count_of(datagrams) <= kMaxBatchDatagrams);
   charge((captures_ ? cost::kTrunkCaptured : cost::kTrunkSent).of(datagrams.bytes.size()));
+  ++world_.counted().trunk_sends;
+  world_.counted().trunk_bytes += datagrams.bytes.size();
   transmit(working_time(), port, lane, datagrams);
 }
 
@@ -322,6 +325,8 @@ void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t toke
 void SimulatedProcess::send_control(ProcessId to, std::string message) {
   if (!on_air_) return;
   charge(cost::kControlSent.of(message.size()));
+  ++world_.counted().control_messages;
+  if (first_->processes[self_].role == Role::node) world_.counted().report_bytes += message.size();
   if (Detour* way = detour();
       way != nullptr && (faults_.finds_stall(to, world_.now()) || way->is_wanted_by(to)))
     way->carry(to, Delivery::reliable, message);

@@ -7,6 +7,7 @@
 #include "lab/sim/network.h"
 #include "lab/sim/process.h"
 #include "lab/sim/weather.h"
+#include "lab/sim/work_done.h"
 #include "registry/log/memory_storage.h"
 
 namespace fabric::lab {
@@ -61,6 +62,7 @@ class Simulation {
   void charge_for_work() { work_costs_time_ = true; }
   bool work_costs_time() const { return work_costs_time_; }
   Nanos work_done() const { return work_done_; }
+  WorkDone& counted() { return counted_; }
 
   std::function<void(ProcessId node, Bytes ring)> on_ring;  // when it is first mapped
   std::function<void(DestinationId, Bytes ring)> on_added_ring;
@@ -132,6 +134,7 @@ class Simulation {
   bool forwards_in_kernels_ = false;
   bool work_costs_time_ = false;
   Nanos work_done_{0};
+  WorkDone counted_;
   std::uint64_t requests_ = 0;
   std::vector<Fault> faults_;
   std::vector<TrueTime> wake_ups_;

@@ -115,6 +115,9 @@ function(sabotaged name defence violation)
 endfunction()
 sabotaged(kernel-stamps-believed kernel-stamps-believed "P3 misaligned" ${here}/kernel-steps-in-a-gap.toml)
 sabotaged(audio-is-taken-late audio-is-taken-late "P3 misaligned[^\n]*one steady clock" --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1)
+sabotaged(never-sheds never-sheds "P3 muted" ${here}/shed-in-order.toml)
+sabotaged(losses-told-at-once losses-told-at-once "limit[^\n]*report_bytes" ${here}/losses-cost-little.toml)
+sabotaged(strain-hurries strain-hurries "limit[^\n]*trunk_sends" ${here}/starved-machine-stays-small.toml)
 sabotaged(unlock-releases-nothing unlock-releases-nothing "P2 not_released" ${here}/unlock-releases-a-cue.toml)
 
 # On real processes, where only what must always hold is asserted. An inconclusive run shows as skipped.
