@@ -143,6 +143,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Three trade-offs, built both ways](tradeoffs.md), with [`tradeoffs`](../experiments/tradeoffs)
 - [A plant that is too heavy for its host](overload.md)
 - [A full host](full-host.md), with [`full-host`](../experiments/full-host)
+- [Past capacity: shedding whole outputs](shedding-outputs.md)
 - [What the judge excused](judge-excuses.md)
 - [Busy hosts, slow machines and overload](weather.md), with [`weather`](../experiments/weather)
 - [Recording real machines, and replaying them](recorded-weather.md)

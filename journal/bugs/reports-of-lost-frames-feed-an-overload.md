@@ -1,6 +1,6 @@
 # Reports of lost frames feed an overload
 
-Fixed in part. Found by a model that measured what 0.8.0's fixes cost.
+Fixed. Found by a model that measured what 0.8.0's fixes cost.
 
 **How it showed.** [On 12 CPUs](../figures-0.8.md#twelve-cpus) Larkspur lost most of its frames, where 0.7.0 lost up to a quarter.
 
@@ -29,8 +29,8 @@ The same quarter then had 100%, 99.99% and 99.94% on 1.6, 1.65 and 1.7 CPUs, and
 On another machine, six runs each in turn gave 56, 99.8, 51, 98.8, 99.9 and 99.4% before the fix, and 27, 58, 94, 99.9, 99.7 and 9% after.
 **So real processes show no gain,** and their median is worse, within a very wide spread. Only the simulation shows one. The fix stays, since it sends less and the log is the same.
 
-**What is left.** The loop itself, which 0.7.0 has too.
+**The loop itself** ended when strained nodes began to [send a summary](../shedding-outputs.md).
 
 **Guessed wrongly.** That the clocks' messages were the main cost, or the nodes' new notes of what has aired. The thread that writes those took 0.1% of the plant's time. That no remedy was safe, since an earlier replica would ignore such runs: the protocol's number has changed already, so the two never meet.
 
-**Test.** `agent.Blemishes.ARunNamesOnlyTheSourceOfItsMarkedLevel`. The loop has none: a seed that lies between two builds' edges would move with any change to the size of a message.
+**Test.** `agent.Blemishes.ARunNamesOnlyTheSourceOfItsMarkedLevel`. `drills.losses-cost-little` counts the loop's bytes.
