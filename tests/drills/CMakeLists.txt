@@ -77,6 +77,9 @@ endforeach()
 add_test(NAME drills.KnownIssue.slow-venues
          COMMAND ${must_fail} "limit[^\n]*take_ms.salvo" $<TARGET_FILE:fabric-lab> drill slow-venues --simulate --seconds 24)
 
+add_test(NAME drills.saturated-host COMMAND ${here}/most_seeds.sh "limit.*clean_share: is 9.9[89]" $<TARGET_FILE:fabric-lab>
+         drill ${here}/any-seed/saturated-host.toml --simulate)
+
 # On drawn plants no frame or take may fail. How fast the takes are is for `drawn-day` to say.
 foreach(seed RANGE 1 6)
   add_test(NAME drills.drawn-${seed} COMMAND fabric-lab drill ${here}/drawn/small.toml --seed ${seed} --simulate)
