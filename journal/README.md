@@ -32,6 +32,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Putting a foreign stream on the timeline](foreign-streams.md)
 - [Believing a foreign sender only as far as its stream bears it out](untrusted-senders.md)
 - [Merging legs before timing, and knowing a sender at a new address](merged-legs.md)
+- [One filter for each foreign stream's clock](foreign-clocks.md)
 - [Who sends to a port is recorded, and not guessed](senders-on-a-port.md)
 - [A level that may play unaligned](unaligned-levels.md)
 - [A foreign stream plays beside another level only on evidence](pairs-need-evidence.md)

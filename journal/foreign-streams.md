@@ -32,4 +32,4 @@ now counts as captured one buffer after it arrives, and meets the same link offs
 **Not explained.** One 30 s trial of both tools, on a shared machine with a load average of 66, counted 1,223 late packets
 and two slips with the default buffer. A second, sampled every second, counted none. Stalled senders are the likely cause.
 
-Slips are now marked, and reports are no longer taken at their word: see [untrusted senders](untrusted-senders.md).
+Sound whose rate is not its picture's is now [resampled](foreign-clocks.md). Slips are marked, and reports are no longer taken at their word: see [untrusted senders](untrusted-senders.md).

@@ -26,6 +26,7 @@ enum class InputFault : std::uint8_t {
   early,              // by how many milliseconds
   late,               // how many milliseconds of input buffer it needed
   lossy,              // every leg loses packets
+  vague,              // its or its picture's timestamps are too uneven, or too few, to place it to a sample
   jumped,             // its timestamps stepped
   slipped,            // it was moved on the timeline
   weak_leg,           // which, from 1

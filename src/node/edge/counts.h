@@ -24,8 +24,9 @@ struct Counts {
   std::uint64_t reports = 0;
   std::uint64_t reports_ignored = 0;
   std::uint64_t starts = 0;
-  std::uint64_t jumps = 0;  // a running stream's timestamps stepped
-  std::uint64_t slips = 0;  // a running stream was moved on the timeline
+  std::uint64_t jumps = 0;      // a running stream's timestamps stepped
+  std::uint64_t slips = 0;      // a running stream was moved on the timeline
+  std::uint64_t resampled = 0;  // packets of sound
   std::uint64_t sent = 0;
   std::uint64_t unpaced = 0;  // sent in a longer burst than ST 2110-21 allows, after a stall
 };
@@ -41,6 +42,7 @@ inline auto input_counts(const Counts& counts) {
       {"packets_repeated", counts.repeated},
       {"packets_late", counts.late},
       {"packets_early", counts.early},
+      {"packets_resampled", counts.resampled},
       {"leg1_packets_lost", counts.lost[0]},
       {"leg2_packets_lost", counts.lost[1]},
       {"frames_oversized", counts.frames_oversized},

@@ -13,6 +13,21 @@ void encode(const Identity& sender, pb::InputHandOver::Sender& out) {
 
 Identity decode(const pb::InputHandOver::Sender& sender) { return {sender.ssrc(), sender.peer()}; }
 
+void encode(const Steps& steps, pb::InputHandOver::Steps& out) {
+  out.set_jumped(steps.jumped.count());
+  out.set_taken_off(steps.taken_off.count());
+  out.set_unchecked(steps.unchecked.count());
+  out.set_count(steps.count);
+  out.set_small(steps.small);
+  out.set_unsure(steps.unsure);
+}
+
+Steps decode(const pb::InputHandOver::Steps& steps) {
+  return {
+      Nanos{steps.jumped()}, Nanos{steps.taken_off()}, Nanos{steps.unchecked()}, steps.count(), steps.small(),
+      steps.unsure()};
+}
+
 }  // namespace
 
 void Legs::write_hand_over(pb::InputHandOver& out) const {
@@ -53,81 +68,40 @@ bool Legs::inherit(PlantTime now, const pb::InputHandOver& old) {
   return same;
 }
 
-void Creep::write_hand_over(pb::InputHandOver& out) const {
-  pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
-  numbering.set_ticks_timed(ticks_timed_);
-  numbering.set_frames_timed(frames_timed_);
-  numbering.set_frames_still(frames_still_);
-}
-
-void Creep::inherit(const pb::InputHandOver& old) {
-  ticks_timed_ = old.numbering().ticks_timed();
-  frames_timed_ = old.numbering().frames_timed();
-  frames_still_ = old.numbering().frames_still();
-  if (ticks_timed_ != 0) heading_ = ticks_timed_ > 0 ? 1 : -1;
-}
-
-void SoundCreep::write_hand_over(pb::InputHandOver& out) const {
-  out.mutable_numbering()->set_creep_interval(heading_ * interval_);
-  out.mutable_numbering()->set_crept_ago(since_);
-  if (!is_proven_) out.mutable_numbering()->set_wobbled(wobbled_);
-}
-
-void SoundCreep::inherit(const pb::InputHandOver& old) {
-  const std::int64_t interval = old.numbering().creep_interval();
-  wobbled_ = old.numbering().wobbled();
-  if (interval == 0) return;
-  is_proven_ = wobbled_ == 0;
-  interval_ = std::abs(interval);
-  heading_ = interval / interval_;
-  since_ = old.numbering().crept_ago();
-}
-
-void SoundNoise::write_hand_over(pb::InputHandOver& out) const {
-  if (!found_) return;
-  out.mutable_numbering()->set_noise_taken_off(taken_off());
-  if (goes_on_) out.mutable_numbering()->set_noisy_at(epoch_ns(last_));
-}
-
-void SoundNoise::inherit(const pb::InputHandOver& old) {
-  if (!old.numbering().has_noise_taken_off()) return;
-  found_ = true;
-  taken_off_ = before_bout_ = old.numbering().noise_taken_off();
-  if (!old.numbering().has_noisy_at()) return;
-  last_ = PlantTime{Nanos{old.numbering().noisy_at()}};
-  goes_on_ = bout_.is_noise = true;
-}
-
 void StepBridge::write_hand_over(pb::InputHandOver& out) const {
   pb::InputHandOver::Numbering& numbering = *out.mutable_numbering();
   numbering.set_first_timestamp(first_timestamp_);
   numbering.set_last_ticks(last_ticks_);
   numbering.set_phase_ticks(phase_ticks_);
   numbering.set_bridged(bridged_);
-  creep_.write_hand_over(out);
-  sound_creep_.write_hand_over(out);
-  noise_.write_hand_over(out);
+  fit_.write_hand_over(*numbering.mutable_fit());
+  encode(steps_, *numbering.mutable_steps());
+  numbering.set_fitted(fitted_.count());
+  numbering.set_residue(residue_.count());
+  numbering.set_first_error(first_error_);
+  numbering.set_unproven_until(unproven_until_.count());
+  numbering.set_is_noisy(is_noisy_);
   numbering.set_arrival_origin(epoch_ns(arrival_origin_));
 }
 
 bool StepBridge::counts_like(const pb::InputHandOver& old) const {
   const pb::InputHandOver::Numbering& numbering = old.numbering();
   return first_timestamp_ == numbering.first_timestamp() && phase_ticks_ == numbering.phase_ticks() &&
-         bridged_ == numbering.bridged();
+         bridged_ == numbering.bridged() && steps_.count == numbering.steps().count();
 }
 
 void StepBridge::inherit(const pb::InputHandOver& old) {
   const pb::InputHandOver::Numbering& numbering = old.numbering();
-  // If the old process has followed a creep since it last said, this one must keep up with it.
-  Creep creep = creep_;
-  const bool has_crept = creep.heading() == 0 && first_timestamp_ == numbering.first_timestamp();
-  creep.settle(has_crept ? numbering.phase_ticks() - phase_ticks_ : creep.heading());
   *this = StepBridge(*flow_);
-  creep_ = creep;
-  creep_.inherit(old);
-  sound_creep_.inherit(old);
+  fit_.inherit(numbering.fit());
+  steps_ = decode(numbering.steps());
+  fitted_ = Nanos{numbering.fitted()};
+  residue_ = Nanos{numbering.residue()};
+  first_error_ = numbering.first_error();
+  unproven_until_ = Nanos{numbering.unproven_until()};
+  is_noisy_ = numbering.is_noisy();
   first_timestamp_ = numbering.first_timestamp();
-  last_ticks_ = drifted_.ticks = numbering.last_ticks();
+  last_ticks_ = numbering.last_ticks();
   phase_ticks_ = numbering.phase_ticks();
   bridged_ = numbering.bridged();
   arrival_origin_ = PlantTime{Nanos{numbering.arrival_origin()}};
@@ -135,8 +109,8 @@ void StepBridge::inherit(const pb::InputHandOver& old) {
 
 // In frames or samples from the epoch.
 std::int64_t ForeignStream::place_of(std::int64_t ticks) const {
+  if (!framed()) return first_sample_at(placement_.start()).value + ticks;
   const PlantTime start = origin() + phase() + waits();
-  if (!framed()) return sample_at(start).value + ticks;
   return frame_at(start, flow_.format.rate).value + frame_index(flow_.format, ticks - steps_.phase_ticks());
 }
 
@@ -159,6 +133,7 @@ void ForeignStream::write_hand_over(PlantTime now, pb::InputHandOver& out) const
   numbering.set_disturbed(epoch_ns(disturbed_));
   numbering.set_doubted_until(epoch_ns(doubted_until_));
   numbering.set_has_stepped(has_stepped_);
+  numbering.set_is_resampled(resampler_.is_engaged());
   if (const std::optional<Nanos> doubted = jumps_in_doubt()) numbering.set_jumps_in_doubt(doubted->count());
   if (const std::optional<Nanos> reported = reported_.origin()) {
     numbering.set_reported_origin(reported->count());
@@ -180,7 +155,6 @@ void ForeignStream::take_numbering(PlantTime now, const pb::InputHandOver& hande
   }
   locked_origin_ = PlantTime{Nanos{old.locked_origin()}};
   disturbed_ = PlantTime{Nanos{old.disturbed()}};
-  steps_.inherit_noise(handed);
   if (old.has_jumps_in_doubt()) {
     if (!jumps_in_doubt()) believed_jumps().reset(Nanos{old.jumps_in_doubt()});
   } else if (last_step().value_or(Step{}).at <= disturbed_) {  // or the old process had yet to see it
@@ -215,10 +189,15 @@ bool ForeignStream::inherit(PlantTime now, const pb::InputHandOver& old) {
   if (old.legs_size() == std::ssize(legs_)) take_numbering(now, old, same_sender);
   if (!active(now)) return false;
   const std::int64_t by = old.place() - place_of(steps_.ticks_of(old.timestamp()));
+  // Two resamplers are never at just the same sample.
+  const bool is_placed = by == 0 || (old.numbering().is_resampled() && abs(time_of(by)) < kRounding);
   if (by != 0) placement_.put(origin() + (framed() ? by * frame() : time_of(by)));
   if (old.numbering().has_due_origin() && steps_.counts_like(old))
     set_due_origin(PlantTime{Nanos{old.numbering().due_origin()}});
-  if (by == 0) return placement_.settled(now - flow_.lag) && now - started_ > flow_.input_buffer;
+  if (!framed() && by != 0) steer(placement_.due_origin(), steering_);
+  // It did not see how packets came before a break, so the old process must judge that.
+  if (is_placed)
+    return !clock().is_broken() && placement_.settled(now - flow_.lag) && now - started_ > flow_.input_buffer;
   read_by_ = {};
   return false;
 }
@@ -231,6 +210,11 @@ void LipSync::write_hand_over(pb::InputHandOver& out) const {
   sync.set_disputed(disputed_);
   sync.set_two_clocks(two_clocks_);
   sync.set_usual(usual_.count());
+  encode(own_steps_, *sync.mutable_own_steps());
+  encode(leaders_steps_, *sync.mutable_leaders_steps());
+  sync.set_unsure(unsure_);
+  sync.set_were_alike(were_alike_);
+  sync.set_unchecked(unchecked_.count());
   if (!jumps_) return;
   pb::InputHandOver::LipSync::Jumps& jumps = *sync.mutable_jumps();
   jumps.set_misfit(jumps_->misfit.count());
@@ -246,7 +230,12 @@ void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
   if (two_clocks_) usual_ = Nanos{old.lip_sync().usual()};
   leader_phase_ = Nanos{old.lip_sync().leader_phase()};
   shared_ = Nanos{old.lip_sync().shared()};
-  shared_at_ = now;
+  settled_at_ = now;
+  own_steps_ = decode(old.lip_sync().own_steps());
+  leaders_steps_ = decode(old.lip_sync().leaders_steps());
+  unsure_ = old.lip_sync().unsure();
+  were_alike_ = old.lip_sync().were_alike();
+  unchecked_ = Nanos{old.lip_sync().unchecked()};
   disputed_ = old.lip_sync().disputed();
   if (!old.lip_sync().has_jumps()) return;
   const pb::InputHandOver::LipSync::Jumps& jumps = old.lip_sync().jumps();
@@ -257,12 +246,14 @@ void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
 void ForeignSource::write_hand_over(const ForeignStream& stream, pb::InputHandOver& out) const {
   const Member& member = *std::ranges::find(members_, &stream, &Member::stream);
   member.sync.write_hand_over(out);
+  out.mutable_lip_sync()->set_in_doubt(member.in_doubt);
   if (member.apart) out.mutable_lip_sync()->set_apart(member.apart->count());
 }
 
 void ForeignSource::inherit(PlantTime now, const ForeignStream& stream, const pb::InputHandOver& old) {
   Member& member = *std::ranges::find(members_, &stream, &Member::stream);
   member.sync.inherit(now, old);
+  member.in_doubt = old.lip_sync().in_doubt();
   member.apart = old.lip_sync().has_apart() ? std::optional(Nanos{old.lip_sync().apart()}) : std::nullopt;
 }
 

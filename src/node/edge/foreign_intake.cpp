@@ -91,13 +91,11 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(const Piece& stray
                                                               std::size_t leg) {
   if (stray.second_field) return std::nullopt;
   Event event = Event::stepped;
-  const bool is_rounded = steps_.is_rounding(stray);
   if (!steps_.is_step(stray)) {
     event = follow(stray, leg);
   } else if (steps_.bridge(stray)) {
     drop_misfiled();
     note_step(stray.time);
-    if (is_rounded) follow(steps_.read(stray), leg);
   } else {
     const bool announced = last_heard_ && last_heard_->arrived > last_arrival_;
     if (!start(stray, leg)) return std::nullopt;
@@ -114,8 +112,7 @@ std::optional<ForeignStream::Event> ForeignStream::take_stray(const Piece& stray
 bool ForeignStream::has_right_format(const Piece& piece) {
   if (!piece.fills) {
     format_passes_ = survey_.check(piece.time, piece.packet, troubles_);
-    if (running_ && survey_.last_width() == Survey::Width::wrong &&
-        !(format_passes_ && steps_.is_rounding(piece))) {
+    if (running_ && survey_.last_width() == Survey::Width::wrong && !(format_passes_ && piece.crept != 0)) {
       buffer_->drop_from(surveyed_to_);
       format_passes_ = false;
       // A step can look like one packet of another width. The next then bears this one out.
@@ -123,7 +120,7 @@ bool ForeignStream::has_right_format(const Piece& piece) {
     }
     if (running_ && survey_.last_width() == Survey::Width::right && piece.jump == 0 &&
         steps_.is_plausible(piece))
-      surveyed_to_ = std::max(surveyed_to_, piece.place.ticks);
+      surveyed_to_ = std::max(surveyed_to_, piece.place.ticks - steps_.phase_ticks());
   }
   if (!format_passes_) ++counts_.malformed;
   return format_passes_;
@@ -140,8 +137,10 @@ bool ForeignStream::keeps_plant_time(Piece& piece, bool own) {
 
 void ForeignStream::forget_content() {
   buffer_->clear();
-  off_phase_.clear();
   surveyed_to_ = 0;
+  resampler_.stop();
+  steering_ = {};
+  late_ = 0;
   reported_ = {};
   read_by_ = {};
   has_stepped_ = false;
@@ -192,16 +191,14 @@ bool ForeignStream::start(Piece piece, std::size_t leg) {
 }
 
 ForeignStream::Event ForeignStream::follow(Piece piece, std::size_t leg) {
-  if (steps_.follows_odd_size(piece)) buffer_->drop_from(piece.place.ticks);
-  const std::int64_t phase_before = steps_.phase_ticks();
+  if (steps_.follows_odd_size(piece)) buffer_->drop_from(piece.place.ticks - steps_.phase_ticks());
+  const bool was_broken = clock().is_broken();
   const bool stepped = steps_.follow(piece);
-  const bool rephased = stepped && framed() && !last_step().value_or(Step{}).measured;
+  if (stepped || was_broken) next_frame_ = {};  // so that its phase is looked at again
   if (stepped) {
     drop_misfiled();
-    if (rephased) take_phase();
     note_step(piece.time);
   }
-  note_phase(piece, rephased ? 0 : steps_.phase_ticks() - phase_before);
   store(piece, leg);
   return stepped ? Event::stepped : Event::none;
 }
@@ -211,26 +208,8 @@ void ForeignStream::drop_misfiled() {
 }
 
 void ForeignStream::take_phase() {
-  playing_phase_ = newest_phase_ = steps_.phase();
-  placement_.set_phase(playing_phase_.likeliest);
-  creeps_.clear();
-}
-
-void ForeignStream::note_phase(const Piece& piece, std::int64_t crept) {
-  constexpr std::size_t kMostPictures = 1024;  // more than a buffer holds
-  const Phase phase = steps_.phase();
-  if (crept == 0 && phase == newest_phase_ && !piece.off_phase) return;
-  crept_ += time_of(crept);
-  const std::int64_t ticks = piece.place.ticks - steps_.phase_ticks();
-  const std::int64_t index = framed() ? frame_index(flow_.format, ticks) : ticks;
-  if (phase != std::exchange(newest_phase_, phase)) creeps_[index] = phase;
-  if (piece.off_phase) off_phase_.insert(index);
-  // If only their timestamps prove to have stepped, the pictures that showed it were in step after all.
-  if (const std::optional<Step>& step = last_step();
-      step && step->at == piece.time && step->measured && crept == 0)
-    off_phase_.erase(off_phase_.upper_bound(index - kSureOfPhase), off_phase_.end());
-  if (creeps_.size() > kMostPictures) creeps_.erase(creeps_.begin());
-  if (off_phase_.size() > kMostPictures) off_phase_.erase(off_phase_.begin());
+  placement_.set_phase(steps_.phase_at(time_of(steps_.last_ticks())));
+  next_frame_ = {};
 }
 
 void ForeignStream::note_step(PlantTime now) {

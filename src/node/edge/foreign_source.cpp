@@ -9,13 +9,19 @@
 namespace fabric::edge {
 namespace {
 
+constexpr double kFastestSlew = 5e-3;  // nine cents of pitch, which only a wild sender needs
+
 PlantTime first_frame(const ForeignStream& stream) { return stream.origin() + stream.phase(); }
 
 // `index` is the leader's among its source's streams.
 Cohort cohort_led_by(const ForeignStream& leader, std::size_t index) {
   if (leader.plays_at_own_time()) return {};
   const Rate rate = leader.flow().format.rate;
-  PlantTime delay{leader.origin() + leader.waits() - (leader.stamped_origin() - leader.bridged())};
+  const PlantTime due = leader.placement().due_origin();
+  const bool is_sound = leader.flow().format.essence == Essence::audio;
+  if (leader.is_unsure() || (is_sound && abs(leader.misplaced(due)) > 2 * kOneSample))
+    return Cohort::in_own_source(index);
+  PlantTime delay{due + leader.waits() - (leader.stamped_origin() - leader.bridged())};
   const bool on_utc = delay >= PlantTime{kTaiMinusUtc};
   if (on_utc) delay -= kTaiMinusUtc;
   const FrameNumber frames = frame_at(delay + frame_period(rate) / 2, rate);
@@ -27,31 +33,61 @@ Cohort cohort_led_by(const ForeignStream& leader, std::size_t index) {
 
 // Once the sound has been placed by what has shown the truth of its jumps: reports, or the same in its
 // picture.
-void settle_doubts(PlantTime now, ForeignStream& sound, const ForeignStream& leader) {
+void settle_doubts(ForeignStream& sound, const ForeignStream& leader) {
   if (sound.on_trial() || leader.on_trial()) return;
-  if (can_judge_jumps(now, sound, leader)) sound.believed_jumps().reset();
-  const Nanos size = sound.last_step().value_or(Step{}).size;
-  if (have_stepped_together(sound, leader) &&
-      abs(size - leader.last_step().value_or(Step{}).size) < kTwoSamples)
-    sound.believed_jumps().settle(size);
+  if (can_judge_jumps(sound, leader)) sound.believed_jumps().reset();
+  const Step own = sound.last_step().value_or(Step{});
+  const Step leaders = leader.last_step().value_or(Step{});
+  if (abs(own.at - leaders.at) <= kStepsTogether && abs(own.size - leaders.size) <= 2 * kOneSample)
+    sound.believed_jumps().settle(own.size);
 }
 
-// Whether that is just where their timestamps put it, now that both are steady. So it is after steps of both.
-bool is_borne_out(PlantTime now, const ForeignStream& sound, const ForeignStream& leader, PlantTime origin) {
-  if (now - std::max(sound.disturbed(), leader.disturbed()) < kFarJump) return false;
-  const PlantTime stamped = leader.origin() + (sound.stamped_origin() - leader.stamped_origin());
-  const std::optional<LipSync::Gap> gap = LipSync::gap(sound, leader);
-  if (sound.flow().locked_within) return abs(origin - stamped) < kOneSample;
-  return gap && gap->exact && abs(gap->later + (origin - sound.origin())) < kOneSample;
+// How closely the evidence holds sound to its leader.
+enum class Hold : std::uint8_t { arrival, reports, timestamps };
+
+// Timestamps that are too vague for a sample leave whatever else there is.
+Hold hold_of(const LipSync& sync, const ForeignStream& stream, const ForeignStream& leader) {
+  const bool is_locked = stream.flow().locked_within.has_value();
+  if (!is_locked && sync.is_by_arrival()) return Hold::arrival;
+  const bool has_more =
+      stream.flow().sync_by_arrival || (stream.reported().origin() && leader.reported().origin());
+  const bool is_rough =
+      stream.is_vague() || leader.is_vague() || stream.clock().is_noisy() || leader.clock().is_noisy();
+  return sync.is_by_reports() || (is_rough && has_more) ? Hold::reports : Hold::timestamps;
+}
+
+// A jump that arrival cannot measure is no fault where arrival is good enough.
+bool is_in_doubt(Hold hold, const LipSync& sync, const ForeignStream& stream, const ForeignStream& leader) {
+  if (sync.is_disputed()) return true;
+  if (hold == Hold::arrival || stream.flow().format.essence != Essence::audio) return false;
+  if (hold == Hold::timestamps) return stream.is_unsure() || leader.is_unsure() || sync.is_unsure();
+  const Nanos bound = sync.unreported(stream, leader) + (stream.clock().bound() + leader.clock().bound()) / 2;
+  return !stream.flow().sync_by_arrival && (stream.jumps_in_doubt() || bound > kSmallJump + kOneSample);
+}
+
+// What the bounds leave of a sample is the leeway. The look-ahead of the input buffer gives time to work it
+// off.
+Steering tightly(const ForeignStream& sound, Nanos bound, double drift) {
+  return {.leeway = std::max<Nanos>(kOneSample * 6 / 10 - bound, 1us),
+          .settles = 40ms,
+          .fastest = 3e-3,
+          .drift = drift,
+          .from = sound.next_frame()};
+}
+
+// Steers sound to `target`, or moves it there if it is further off than `most`. That marks a frame, and
+// `gap`.
+void keep_sound(PlantTime now, ForeignStream& sound, PlantTime target, const Steering& steering, Nanos most,
+                Nanos gap) {
+  const auto coming = duration_cast<Nanos>(steering.drift * (steering.from + sound.flow().lag - now));
+  const bool moves = sound.unplayed(now) ? abs(target - sound.origin()) > 2us
+                                         : abs(sound.misplaced(target - coming)) >
+                                               (sound.is_in_a_gap() ? std::max(most, kRounding) : most);
+  if (moves && sound.move_to(now, target, gap)) sound.count_slip();
+  sound.steer(target, steering);
 }
 
 }  // namespace
-
-// A jump that arrival cannot measure is no fault where arrival is good enough.
-bool ForeignSource::Member::is_in_doubt() const {
-  return sync.is_disputed() ||
-         (sync.is_by_reports() && stream->jumps_in_doubt() && !stream->flow().sync_by_arrival);
-}
 
 void ForeignSource::add(ForeignStream& stream, bool leads) {
   members_.insert(leads ? members_.begin() : members_.end(), {&stream});
@@ -74,11 +110,9 @@ void ForeignSource::shield(const ForeignStream& stream, bool shielded, bool lead
 ForeignSource::Placed ForeignSource::place_of(PlantTime now, const ForeignStream& stream) const {
   const ForeignStream* leader = this->leader(now);
   const Member& member = *std::ranges::find(members_, &stream, &Member::stream);
-  if (leader != nullptr && stream.is_noisy() && !stream.flow().sync_by_arrival)
-    return {leader, Standing::astray};
   if (leader == nullptr || leader == &stream || !member.placed) return {&stream};
+  if (member.apart || member.in_doubt) return {leader, Standing::astray};
   if (stream.flow().locked_within) return {leader};
-  if (member.apart || member.is_in_doubt()) return {leader, Standing::astray};
   return {leader, member.sync.is_by_arrival() ? Standing::by_arrival : Standing::shown};
 }
 
@@ -97,7 +131,7 @@ void ForeignSource::name_cohorts(PlantTime now) {
 bool ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
                            EdgePeer from) {
   const bool was_active = stream.active(arrived);
-  const auto doubts = [&] { return std::pair(stream.jumps_in_doubt(), stream.is_noisy()); };
+  const auto doubts = [&] { return std::pair(stream.jumps_in_doubt(), stream.steps().count); };
   const auto doubted = doubts();
   const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
@@ -135,13 +169,23 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     member.restarted |= started == leader || started == member.stream;
     member.stream->release();
   }
-  // Locked sound that has left its picture goes back to its own time.
-  if (leader == members_.front().stream && leader->flow().locked_within &&
-      leader->flow().format.essence == Essence::audio && !leader->plays_at_own_time())
-    leader->move_to(now, leader->locked_origin());
+  if (leader->flow().format.essence == Essence::audio) lead_sound(now, *leader);
   for (Member& member : members_) {
     if (member.stream != leader && member.stream->active(now)) place(now, member, *leader);
   }
+}
+
+// Sound with no picture keeps to the plant's time if it is stamped by that, so that it can play beside any.
+// Locked sound that has left its picture goes back to its own time.
+void ForeignSource::lead_sound(PlantTime now, ForeignStream& sound) const {
+  const bool is_locked = sound.flow().locked_within.has_value();
+  if (members_.size() == 1 && !is_locked && !is_near_plant_time(sound)) return;  // see follow_drift
+  const PlantTime due = sound.placement().due_origin();
+  if (&sound != members_.front().stream || (members_.size() > 1 && !is_locked)) return sound.steer(due, {});
+  const Steering steering = sound.is_unsure() ? Steering{.leeway = kSmallJump}
+                                              : tightly(sound, sound.clock().bound(), sound.clock().rate());
+  keep_sound(now, sound, is_locked ? sound.locked_origin() : due, steering,
+             is_locked ? kReportTolerance : holdable(sound.flow()), 0ns);
 }
 
 void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) {
@@ -150,43 +194,58 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
   const Flow& flow = stream.flow();
   const bool newcomer = !std::exchange(member.placed, true);
   if (flow.locked_within && flow.format.essence != Essence::audio) return;
-  if (stream.is_noisy() && !flow.sync_by_arrival) stream.note(now, InputFault::jumped);
-  if (have_stepped_together(stream, leader)) leader.confirm_step();
   const PlantTime here = member.apart ? first_frame(leader) + *member.apart : stream.placement().due_origin();
   // A place that only arrival gave it is not worth staying muted for.
   const bool is_lost =
       member.apart &&
       (!sync.follows(leader) || (sync.is_by_arrival() && abs(parted(stream, leader, here)) > kFarJump));
   const bool afresh = std::exchange(member.restarted, false) || newcomer || is_lost || stream.unplayed(now);
-  const PlantTime target =
-      flow.locked_within ? sync.place_locked(stream, leader) : sync.place(now, stream, leader, here, afresh);
-  if (stream.is_noisy() && is_borne_out(now, stream, leader, target)) stream.note_placed();
+  const bool was_by_arrival = sync.is_by_arrival();
+  const PlantTime target = flow.locked_within ? sync.place_locked(now, stream, leader)
+                                              : sync.place(now, stream, leader, here, afresh);
   if (!flow.locked_within) {
     if (!flow.sync_by_arrival && sync.is_by_arrival()) stream.note(now, InputFault::unrelated);
     stream.set_reported(sync.is_by_reports());
-    if (abs(target - here) > kOneSample * 3 / 2) stream.settle_jump();
-    if (sync.has_placed_anew() && !sync.is_by_arrival()) stream.note_placed();
-    settle_doubts(now, stream, leader);
-    if (member.is_in_doubt()) stream.note(now, InputFault::jumped);
-    if (stays_apart(now, member, leader, target)) return;
-    // Arrival alone is no reason to interrupt sound that has just been given a picture.
-    if (newcomer && sync.is_by_arrival() && !stream.unplayed(now) && flow.spare &&
-        abs(target - stream.origin()) < frame_period(flow.format.rate))
-      return stream.set_due_origin(stream.origin());
-    // Nor is it so exact that a frame should be marked for each sample of a creep.
-    if (sync.is_by_arrival() && !stream.unplayed(now) && abs(target - stream.origin()) < kRounding)
-      return stream.set_due_origin(target);
+    settle_doubts(stream, leader);
   }
-  // What the buffers hold from before a step was in step where it lay, unless that only undoes a creep.
-  const bool undoes_creep =
-      now - leader.disturbed() >= kDriftWindow && abs(target - stream.origin()) < kTwoSamples;
-  const bool stepped = !undoes_creep && now - std::max(leader.disturbed(), stream.disturbed()) < kDriftWindow;
-  const bool stays = stream.unplayed(now) ? abs(target - stream.origin()) <= 2us : stream.is_near(target);
-  const Nanos sample = (target > stream.origin() ? 1 : -1) * kOneSample;
-  const bool has_crept = !stream.unplayed(now) && stream.is_near(target - sample);
-  const PlantTime origin = has_crept ? stream.origin_moved_by(sample / kOneSample) : target;
-  if (!stays && stream.move_to(now, origin, stepped ? flow.input_buffer : 0ns)) stream.count_slip();
-  stream.set_due_origin(target);
+  const Hold hold = hold_of(sync, stream, leader);
+  const bool was_in_doubt = std::exchange(member.in_doubt, is_in_doubt(hold, sync, stream, leader));
+  const bool is_vague = hold == Hold::timestamps && (stream.is_vague() || leader.is_vague());
+  if (was_in_doubt != member.in_doubt) stream.leave_cohort();
+  if (member.in_doubt) stream.note(now, is_vague ? InputFault::vague : InputFault::jumped);
+  if (!member.in_doubt) stream.forget(InputFault::vague);
+  if (!flow.locked_within && stays_apart(now, member, leader, target)) return;
+  // Arrival alone is no reason to interrupt sound that has just been given a picture.
+  if (newcomer && hold == Hold::arrival && !stream.unplayed(now) && flow.spare &&
+      abs(target - stream.origin()) < frame_period(flow.format.rate))
+    return stream.steer(stream.origin(), {});
+
+  // What the buffers hold from before a step was in step where it lay.
+  const bool stepped = now - std::max(leader.disturbed(), stream.disturbed()) < kDriftWindow;
+  const Nanos gap = stepped ? flow.input_buffer : 0ns;
+  if (flow.format.essence != Essence::audio) {
+    if (abs(target - stream.origin()) > 2us && stream.move_to(now, target, gap)) stream.count_slip();
+    return;
+  }
+  // Sound that is being marked anyway is put just in its place.
+  const bool is_fresh =
+      afresh || stepped || was_by_arrival != sync.is_by_arrival() || (was_in_doubt && !member.in_doubt);
+  const Nanos bound = stream.clock().bound() + leader.clock().bound();
+  const bool leader_is_steered = flow.locked_within && leader.flow().format.essence == Essence::audio;
+  const double drift = stream.clock().rate() - (leader_is_steered ? 0 : leader.clock().rate());
+  if (hold == Hold::arrival) {
+    keep_sound(now, stream, target, {.leeway = kRounding, .settles = 10s, .fastest = kFastestSlew},
+               is_fresh ? kRounding : flow.input_buffer, gap);
+  } else if (hold == Hold::reports || member.in_doubt) {
+    keep_sound(now, stream, target,
+               {.leeway = kOneSample + bound,
+                .settles = 250ms,
+                .drift = bound > 0ns || member.in_doubt ? 0 : drift,
+                .from = stream.next_frame()},
+               is_fresh && !member.in_doubt ? kOneSample + bound : kReportTolerance, gap);
+  } else {
+    keep_sound(now, stream, target, tightly(stream, bound, drift), (is_fresh ? 1 : 2) * kOneSample, gap);
+  }
 }
 
 bool ForeignSource::stays_apart(PlantTime now, Member& member, ForeignStream& leader, PlantTime target) {
@@ -226,6 +285,12 @@ void ForeignSource::follow_drift(PlantTime now, const ForeignStream& leader,
   const Nanos margin = leader.flow().input_buffer / 2;
   const Rate rate = leader.flow().format.rate;
   const Nanos frame = frame_period(rate);
+  // Sound by itself is resampled once it has used half of that, so it need never slip.
+  if (members_.size() == 1 && leader.flow().format.essence == Essence::audio && !is_near_plant_time(leader)) {
+    const Nanos excess = latest - std::clamp(latest, -(margin + frame) / 2, margin / 2);
+    streams.front()->steer(leader.origin() + excess,
+                           {.leeway = kRounding, .settles = 5s, .fastest = kFastestSlew});
+  }
   if (latest <= margin && latest >= -margin - frame) return;
   // Drift has only just crossed the margin. A path that has got slower is given more room.
   const Nanos excess = latest - margin < frame / 4 ? latest - margin : latest - margin / 2;

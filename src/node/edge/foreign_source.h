@@ -15,7 +15,7 @@ enum class Standing : std::uint8_t {
 
 // The first active stream leads: the video, where there is one. The others are placed against it. When the
 // sender's clock has drifted far enough, all of them move by whole frames, as in a frame synchroniser, so
-// nothing is resampled and lip sync is kept.
+// lip sync is kept. Sound is resampled only where its rate is not its picture's.
 class ForeignSource {
  public:
   void add(ForeignStream& stream, bool leads = false);  // in the order of the source's levels
@@ -57,12 +57,13 @@ class ForeignSource {
     // where it was and keeps time by itself, so that it still plays alone.
     std::optional<Nanos> apart;
 
-    bool is_in_doubt() const;
+    bool in_doubt = false;  // its bound is wider than its evidence allows
   };
 
   ForeignStream* leader(PlantTime now) const;
   void align(PlantTime now, const ForeignStream* started);
   void place(PlantTime now, Member& member, ForeignStream& leader);
+  void lead_sound(PlantTime now, ForeignStream& sound) const;
   bool stays_apart(PlantTime now, Member& member, ForeignStream& leader, PlantTime target);
   void follow_drift(PlantTime now);
   void follow_drift(PlantTime now, const ForeignStream& leader, std::span<ForeignStream* const> streams);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <cmath>
 
 #include "plant/coded.h"
 
@@ -16,6 +17,7 @@ ForeignStream::ForeignStream(const Flow& flow, Counts& counts, bool beside_field
       legs_(flow_, {}, counts),
       steps_(flow_),
       placement_(flow),
+      resampler_(flow.format),
       survey_(new_survey()),
       other_legs_survey_(new_survey()) {
   reset(flow, {});
@@ -53,7 +55,7 @@ bool ForeignStream::active(PlantTime now) const {
 }
 
 bool ForeignStream::assumed() const {
-  if (!flow_.locked_within || has_stepped_ || last_arrival_ < doubted_until_) return true;
+  if (!flow_.locked_within || has_stepped_ || is_unsure_ || last_arrival_ < doubted_until_) return true;
   return !framed() && running_ && origin() != locked_origin_;  // it has been moved to stay with its picture
 }
 
@@ -72,7 +74,8 @@ void ForeignStream::note_refused(PlantTime now, InputFault why, std::uint32_t ho
 }
 
 PlantTime ForeignStream::stamped_origin() const {
-  return PlantTime{time_of(on_plant_time(flow_, first_timestamp(), steps_.arrival_origin()))};
+  return PlantTime{time_of(on_plant_time(flow_, first_timestamp(), steps_.arrival_origin())) +
+                   steps_.residue()};
 }
 
 void ForeignStream::on_rtcp(PlantTime arrived, std::size_t leg_index, Bytes bytes) {
@@ -106,47 +109,39 @@ bool ForeignStream::move_to(PlantTime now, PlantTime origin, Nanos longer_gap) {
   // One that has stopped may be back, or have content left, within the frame that its partner plays unmoved.
   running_ && !unplayed(now) ? placement_.move(now, origin, longer_gap) : placement_.put(origin);
   if (this->origin() == before) return false;
+  late_ = 0;
+  resampler_.coast();
   read_by_ = {};
   doubted_until_ = now + flow_.lag + kTroubleLasts;
   if (playing) troubles_.note(now, InputFault::slipped);
   return playing;
 }
 
-// A picture's timestamp is rounded down, so it may have been captured up to a tick later.
-bool ForeignStream::is_near(PlantTime origin) const {
-  if (abs(origin - this->origin()) <= 2us) return true;
-  const Nanos early = origin - origin_moved_by(0);
-  return !framed() && early - playing_phase_.less <= kOneSample &&
-         early + playing_phase_.more >= kOneTick - kOneSample;
+Nanos ForeignStream::misplaced(PlantTime due) const {
+  const PlantTime plays = sample_time(first_sample_at(placement_.start())) - waits() - phase();
+  return due - plays - duration_cast<Nanos>(kOneSample * resampler_.fraction());
 }
 
-PlantTime ForeignStream::origin_moved_by(std::int64_t samples) const {
-  return sample_time(sample_at(placement_.start() + wait()) + samples) - waits() - phase();
+void ForeignStream::steer(PlantTime due, Steering steering) {
+  set_due_origin(due);
+  steering_ = steering;
+  late_ = std::chrono::duration<double>(misplaced(due)) / kOneSample + resampler_.fraction();
 }
 
 bool ForeignStream::creep(PlantTime now) {
-  if (creeps_.empty()) return false;
-  const Rate rate = flow_.format.rate;
-  const FrameNumber next = frame_at(now - flow_.lag, rate) + 1;
-  const PlantTime start = placement_.start() + wait();
-  const auto later = creeps_.upper_bound(framed() ? next - frame_at(start, rate)
-                                                  : first_sample(next, rate) - sample_at(start));
-  if (later == creeps_.begin()) return false;
-  playing_phase_ = std::prev(later)->second;
-  placement_.set_phase(playing_phase_.likeliest);
-  creeps_.erase(creeps_.begin(), later);
+  if (!active(now)) return false;
+  const Nanos before = phase();
+  if (const PlantTime pulled = now - flow_.lag; pulled >= next_frame_ || pulled < next_frame_ - frame()) {
+    next_frame_ = frame_start(frame_at(pulled, flow_.format.rate) + 1, flow_.format.rate);
+    const Nanos count = next_frame_ - placement_.start() - wait();
+    // A picture is one instant.
+    steps_.play(framed() ? count + frame() / 2 : count, count + (framed() ? frame() / 2 : frame()));
+    placement_.set_phase(steps_.phase_at(count));
+  }
+  const bool is_unsure = flow_.format.essence != Essence::data && (clock().doubts() || is_vague());
+  if (std::exchange(is_unsure_, is_unsure) == is_unsure) return phase() != before;
+  placement_.leave_cohort();
   return true;
-}
-
-// No stream is in step with a picture that was captured off the phase by which the others are placed.
-Cohort ForeignStream::cohort(PlantTime captured) const {
-  const std::optional<std::int64_t> index =
-      off_phase_.empty() ? std::nullopt : index_of(frame_at(captured, flow_.format.rate));
-  const Cohort usual = placement_.cohort_at(captured);
-  if (!index || !off_phase_.contains(*index)) return usual;
-  // What only arrival put beside it plays on, unless a spare's rank may have been keeping the two apart.
-  constexpr std::size_t kNoStream = (1U << Cohort::kRankBits) - 1;
-  return usual.family == 0 || usual.is_unsorted() ? Cohort::in_own_source(kNoStream) : Cohort::last_resort();
 }
 
 void ForeignStream::wait_as_long_as(const Flow& leader) {
@@ -169,8 +164,10 @@ void ForeignStream::note_apart(PlantTime now, Nanos apart) {
 // Data belongs to its nearest frame, whatever its phase.
 bool ForeignStream::plays_at_own_time() const {
   if (!flow_.locked_within) return false;
-  if (framed()) return flow_.format.essence == Essence::data || phase() == 0ns;
-  return phase() == 0ns ? origin() == locked_origin_ : is_near(locked_origin_);
+  if (is_unsure_) return false;
+  if (framed()) return flow_.format.essence == Essence::data || abs(phase()) <= kOneTick;
+  return abs(placement_.due_origin() - locked_origin_) <= kOneTick &&
+         abs(misplaced(locked_origin_)) < 2 * kOneSample;
 }
 
 // Capture takes a sample no sooner than the flow's lag after its place on the timeline, and within a packet.
@@ -178,9 +175,10 @@ void ForeignStream::plan_read(PlantTime now, Nanos longest) {
   read_by_ = now;
   const SampleNumber next = sample_at(now - flow_.lag) - flow_.format.samples_per_packet - 1;
   if (framed() || !running_ || !placement_.settled(sample_time(next))) return;
-  const SampleNumber start = sample_at(placement_.start() + wait());
-  read_by_ =
-      std::clamp(sample_time(start + buffer_->held_until(next - start)) + flow_.lag, now, now + longest);
+  const SampleNumber start = first_sample_at(placement_.start());
+  const std::int64_t reach = steering_.leeway == Nanos::max() ? 0 : 2 * Resampler::kReach;
+  read_by_ = std::clamp(sample_time(start + buffer_->held_until(next - start) - reach) + flow_.lag, now,
+                        now + longest);
 }
 
 // A paced picture is of use only once its last packet is in. The loss of the faster leg is no drift, and
@@ -203,8 +201,32 @@ void ForeignStream::close_window(PlantTime now) {
 }
 
 bool ForeignStream::samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) {
-  const std::optional<PlantTime> start = placement_.start_at(sample_time(first));
-  return start && !held_back_ && buffer_->fetch(first - sample_at(*start + wait()), out) > 0;
+  const PlantTime time = sample_time(first);
+  const std::optional<PlantTime> start = placement_.start_at(time);
+  if (!start || held_back_) return false;
+  SampleNumber began = first_sample_at(*start);
+  const bool was_engaged = resampler_.is_engaged();
+  counts_.resampled += was_engaged ? 1 : 0;
+  if (!placement_.settled(time))
+    return resampler_.fetch(*buffer_, first - began, 0, {.fastest = 0}, out).has_value();
+  const auto slide = [&](std::int64_t samples) {
+    placement_.slide(sample_time(began + samples) - sample_time(began));
+    began = began + samples;
+    late_ -= static_cast<double>(samples);
+  };
+  const double drifted =
+      steering_.drift * (std::chrono::duration<double>(time - steering_.from) / kOneSample);
+  // What follows a gap need not run on from anything.
+  if (resampler_.is_coasting()) {
+    resampler_.stop();
+    if (steering_.leeway < kRounding && std::abs(late_ + drifted) > 0.6) slide(std::llround(late_ + drifted));
+  }
+  const std::optional<std::int64_t> moved =
+      resampler_.fetch(*buffer_, first - began, late_ + drifted, steering_, out);
+  counts_.resampled += !was_engaged && resampler_.is_engaged() ? 1 : 0;
+  if (!moved) resampler_.coast();
+  if (moved.value_or(0) != 0) slide(moved.value_or(0));
+  return moved.has_value();
 }
 
 std::optional<std::int64_t> ForeignStream::index_of(FrameNumber frame) const {

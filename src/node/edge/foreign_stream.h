@@ -1,14 +1,12 @@
 // One plain RTP stream coming in, and its place on the node's timeline.
 #pragma once
 
-#include <map>
-#include <set>
-
 #include "base/media/input.h"
 #include "node/edge/coded_buffer.h"
 #include "node/edge/legs.h"
 #include "node/edge/placement.h"
 #include "node/edge/reported_clock.h"
+#include "node/edge/resampler.h"
 #include "node/edge/rtcp.h"
 #include "node/edge/sender_check.h"
 #include "node/edge/step_bridge.h"
@@ -44,12 +42,13 @@ class ForeignStream final : public Input {
   bool lends_pictures() const override { return !flow_.format.compressed(); }
   std::shared_ptr<const std::uint8_t> lend_picture(FrameNumber frame) override;
   bool assumed() const override;
-  Cohort cohort(PlantTime captured) const override;
+  Cohort cohort(PlantTime captured) const override { return placement_.cohort_at(captured); }
   std::optional<PlantTime> placed(PlantTime captured) const override {
     return placement_.start_at(captured).value_or(placement_.start());
   }
   bool unprotected(PlantTime now) const override { return legs_.unprotected(now); }
   InputTrouble trouble(PlantTime now) const;
+  std::uint64_t resampled() const { return counts_.resampled; }
   void count_slip() { ++counts_.slips; }
 
   std::optional<SenderCheck> sender_check;  // for a source that takes a registered sender
@@ -68,18 +67,23 @@ class ForeignStream final : public Input {
   Nanos waits() const { return placement_.hold() + wait(); }  // from its place until it is captured
   const Placement& placement() const { return placement_; }
   void set_cohort(PlantTime now, Cohort cohort) { placement_.set_cohort(now, cohort); }
+  void leave_cohort() { placement_.leave_cohort(); }  // so that it is sorted again
   bool unplayed(PlantTime now) const { return now < started_ + flow_.input_buffer / 2; }
 
   // Returns whether that was a slip: a stream that was playing has moved.
   bool move_to(PlantTime now, PlantTime origin, Nanos longer_gap = 0ns);
 
-  // Takes up a creep of the phase as the content that showed it comes to play. Returns whether it has.
+  // Takes up the phase of the frame that is to play next, and any doubt of it. Returns whether either is new.
   bool creep(PlantTime now);
-  Nanos crept() const { return framed() ? crept_ : newest_phase_.likeliest; }  // by what has arrived
+  const ClockFit& clock() const { return steps_.clock(); }
+  bool is_vague() const { return steps_.is_vague(); }
+  bool is_unsure() const { return is_unsure_; }  // its timestamps do not place that frame to a sample
 
-  // Whether it plays within a sample of where that origin would put it.
-  bool is_near(PlantTime origin) const;
-  PlantTime origin_moved_by(std::int64_t samples) const;
+  // Sound is resampled toward its due origin. The second is how much later it should play than it does.
+  void steer(PlantTime due, Steering steering);
+  Nanos misplaced(PlantTime due) const;
+  bool is_in_a_gap() const { return resampler_.is_coasting(); }  // after which it goes straight to its place
+  PlantTime next_frame() const { return next_frame_; }
   void set_due_origin(PlantTime origin) { placement_.set_due_origin(origin); }
 
   void wait_as_long_as(const Flow& leader);  // for sound: as that flow's input buffer
@@ -92,6 +96,7 @@ class ForeignStream final : public Input {
   // Why it is marked beside its leader. By itself it plays on.
   void note_apart(PlantTime now, Nanos apart);
   void note(PlantTime now, InputFault fault) { troubles_.note(now, fault); }
+  void forget(InputFault fault) { troubles_.forget(fault); }
 
   bool plays_at_own_time() const;  // it is locked, and has been moved neither to the grid nor with a picture
 
@@ -111,13 +116,10 @@ class ForeignStream final : public Input {
   const std::optional<Step>& last_step() const { return steps_.last_step(); }
   bool on_trial() const { return steps_.on_trial(); }
   void set_reported(bool reported) { steps_.set_reported(reported); }
-  void settle_jump() { steps_.settle_jump(); }
   BelievedJumps& believed_jumps() { return steps_.believed_jumps(); }
   std::optional<Nanos> jumps_in_doubt() const { return steps_.believed_jumps().in_doubt(); }
-  bool is_noisy() const { return steps_.is_noisy(); }
-  void note_placed() { steps_.note_placed(); }
-  void confirm_step() { steps_.confirm_step(); }
-  Nanos bridged() const { return time_of(steps_.bridged()); }  // all its steps together
+  Nanos bridged() const { return steps_.bridged(); }
+  Steps steps() const { return steps_.steps(); }
 
   const Leg& leg(std::size_t index) const { return legs_.leg(index); }
   void note_refused(PlantTime now, InputFault why, std::uint32_t host);  // a packet that is not its sender's
@@ -140,13 +142,13 @@ class ForeignStream final : public Input {
   void forget_content();
   void drop_misfiled();
   void take_phase();
-  void note_phase(const Piece& piece, std::int64_t crept);
   void note_step(PlantTime now);
   void take_report();
   void note_refused_frame(std::int64_t index);
   CodedBuffer& coded() const { return static_cast<CodedBuffer&>(*buffer_); }  // of a compressed picture
 
   std::optional<std::int64_t> index_of(FrameNumber frame) const;  // in the buffer
+  SampleNumber first_sample_at(PlantTime start) const { return sample_at(start + wait() + kOneSample / 2); }
   std::int64_t place_of(std::int64_t ticks) const;
   void take_numbering(PlantTime now, const pb::InputHandOver& handed, bool same_sender);
   bool framed() const { return flow_.format.essence != Essence::audio; }
@@ -165,12 +167,11 @@ class ForeignStream final : public Input {
   Placement placement_;
   PlantTime read_by_;
 
-  // By their index in the buffer.
-  std::map<std::int64_t, Phase> creeps_;  // the phase from each picture or sample on
-  std::set<std::int64_t> off_phase_;      // pictures
-  Phase playing_phase_;
-  Phase newest_phase_;
-  Nanos crept_{0};
+  PlantTime next_frame_;  // for which the phase is
+  bool is_unsure_ = false;
+  Resampler resampler_;
+  Steering steering_;
+  double late_ = 0;  // how many samples later than its place the sound is due
 
   std::uint32_t generation_ = 0;
   bool running_ = false;

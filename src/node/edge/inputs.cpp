@@ -225,10 +225,10 @@ void Inputs::review_cohorts(PlantTime now, const Foreign& heard) {
     if (!stream.active(now) && stream.flow().locked_within && !stream.plays_at_own_time()) {
       // It may be back within a frame, and with no cohort would pass for one that plays at its own time.
       stream.set_cohort(now, Cohort::in_own_source(static_cast<std::size_t>(stream.flow().format.essence)));
+    } else if (stream.active(now) && standing == Standing::astray) {
+      stream.set_cohort(now, Cohort::last_resort());
     } else if (!stream.active(now) || leader->plays_at_own_time()) {
       stream.set_cohort(now, {});
-    } else if (standing == Standing::astray) {
-      stream.set_cohort(now, Cohort::last_resort());
     } else {
       const bool shown = standing == Standing::shown;
       spares.push_back({&stream, shown || stream.flow().sync_by_arrival ? leader : &stream, shown});

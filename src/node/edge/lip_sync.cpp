@@ -12,13 +12,25 @@ namespace {
 // wrapped.
 constexpr Nanos kCommonWrap{scale_floor(std::int64_t{1} << 32, kNanosPerSecond, 720'000)};
 
-constexpr Nanos kReportAhead = 500ms;  // of the first packets with the timestamps that it shows
+constexpr Nanos kReportAhead = 1200ms;  // of the verdict on the timestamps that it shows
 
-Nanos from_plant_time(const ForeignStream& stream) {
-  return abs(stream.origin() + stream.lateness() - stream.stamped_origin());
+// Reports are followed from half their tolerance on, so that two crystals do not drift past it meanwhile.
+constexpr Nanos kReportsLeeway = kReportTolerance / 2;
+
+// Each stream measures a step to about a tick of its own.
+constexpr Nanos kStepsAlike = 3 * kOneSample;
+
+constexpr Nanos kLeastSeenStep = 35us;
+
+Nanos unchecked(const ForeignStream& stream, const ForeignStream& leader) {
+  return stream.steps().unchecked - leader.steps().unchecked;
 }
 
 }  // namespace
+
+bool is_near_plant_time(const ForeignStream& stream) {
+  return abs(stream.origin() + stream.lateness() - stream.stamped_origin()) < kNearPlantTime;
+}
 
 Nanos parted(const ForeignStream& stream, const ForeignStream& leader, PlantTime origin) {
   return stream.lateness() + (stream.origin() - origin) - leader.lateness();
@@ -36,70 +48,72 @@ bool wait_alike(const Flow& flow, const Flow& other) {
          std::max(frame_period(flow.format.rate), frame_period(other.format.rate));
 }
 
-bool have_stepped_together(const ForeignStream& stream, const ForeignStream& other) {
-  const std::optional<Step>& own = stream.last_step();
-  const std::optional<Step>& others = other.last_step();
-  return own && others && abs(own->at - others->at) <= kStepsTogether;
-}
-
-bool can_judge_jumps(PlantTime now, const ForeignStream& stream, const ForeignStream& other) {
-  // A report leads its packets, so it may be from the other side of a wobble that has yet to end.
-  if (const std::optional<Step>& step = stream.last_step();
-      step && step->wobbles && abs(now - step->at) < kFarJump)
-    return false;
+bool can_judge_jumps(const ForeignStream& stream, const ForeignStream& other) {
   const PlantTime disturbed = std::max(stream.disturbed(), other.disturbed());
   return stream.reported().reported_after(disturbed) && other.reported().reported_after(disturbed);
 }
 
-// One step of a sender's clock reaches both streams. If arrival hid it from one, which took it for a pause or
-// a new phase, the other's measurement stands for both. Steps that each measured for itself are left alone,
-// unless a creep has blurred them.
-Nanos LipSync::share_step(const ForeignStream& stream, const ForeignStream& leader) {
-  const std::optional<Step>& own = stream.last_step();
-  const std::optional<Step>& leaders = leader.last_step();
-  if (!own || !leaders) return 0ns;
-  const bool is_blurred = leader.crept() != 0ns && abs(own->size - leaders->size) < 2 * kTwoSamples;
-  if ((own->measured && leaders->measured && !is_blurred) || !have_stepped_together(stream, leader) ||
-      std::min(own->at, leaders->at) <= shared_at_)
-    return 0ns;
-  const auto doubt = [](const Step& step) {
-    return step.measured || step.taken_off == 0ns ? 0ns : kInCadence;
+// Steps that add up to the same in both streams were of their sender's clock, however many there were, and
+// whatever each stream made of them. So were those that add up to nothing. The timestamps then relate the two
+// as they did before. Any others stand as each stream has judged them, unless it was unsure or they keep
+// coming.
+Nanos LipSync::share_steps(PlantTime now, const ForeignStream& stream, const ForeignStream& leader) {
+  if (stream.clock().is_broken() || leader.clock().is_broken()) return 0ns;
+  const Steps own = stream.steps().since(own_steps_);
+  const Steps leaders = leader.steps().since(leaders_steps_);
+  if (own.count + leaders.count + own.unsure + leaders.unsure == 0) return 0ns;
+  const Nanos unlike = own.taken_off - leaders.taken_off;
+  const auto doubt = [](const ForeignStream& each) {
+    const Step step = each.last_step().value_or(Step{});
+    return (step.measured || step.taken_off == 0ns ? 0ns : kInCadence) + each.clock().bound() * 4;
   };
-  if (abs(own->size - leaders->size) > kRounding + std::max(doubt(*own), doubt(*leaders))) return 0ns;
-  shared_at_ = std::max(own->at, leaders->at);
-  // A picture shows steps that come close together as one.
-  const Nanos misfit = abs(own->size + own->earlier - leaders->size);
-  const bool are_several = misfit < std::min(kTwoSamples, abs(own->size - leaders->size));
-  const Nanos unlike = own->taken_off + (are_several ? own->earlier : 0ns) - leaders->taken_off;
-  return is_blurred || abs(unlike) > 1s / double{kSampleRate} ? unlike : 0ns;
+  const bool differ = own.jumped != own.taken_off || leaders.jumped != leaders.taken_off;
+  const Nanos alike = own.count == 0 || leaders.count == 0
+                          ? kLeastSeenStep
+                          : kStepsAlike + doubt(stream) + doubt(leader) +
+                                (differ ? std::min<Nanos>(kRounding, abs(own.jumped) / 8) : 0ns);
+  if (own.count + leaders.count == 0 ? were_alike_ : abs(own.jumped - leaders.jumped) <= alike) {
+    settle_steps(now, stream, leader);
+    were_alike_ = true;
+    return unlike;
+  }
+  unsure_ = unsure_ || own.unsure + leaders.unsure > 0 || std::max(own.small, leaders.small) > 1 ||
+            stream.clock().is_noisy() || leader.clock().is_noisy();
+  const Nanos calm = now - std::max(stream.disturbed(), leader.disturbed());
+  if (!unsure_ && calm > kStepsTogether) settle_steps(now, stream, leader);
+  return 0ns;
 }
 
-// Where the sound's timestamps are too uneven to show a creep, it shows as tiny steps. Those must be believed
-// as the picture's creep was, or the two would part.
-Nanos LipSync::share_creep(const ForeignStream& stream, const ForeignStream& leader) {
-  const std::optional<Step>& step = stream.last_step();
-  if (!step || std::exchange(stepped_at_, step->at) == step->at) return 0ns;
-  const Nanos in_all = leader.crept() - stream.crept();
-  const Nanos crept = in_all - std::exchange(crept_by_then_, in_all);
-  const bool alike =
-      abs(step->taken_off) < kTwoSamples && abs(crept - step->taken_off) < abs(step->taken_off) * 3 / 4;
-  if (!alike || stream.is_noisy() || leader.crept() == 0ns || step->at <= shared_at_) return 0ns;
-  shared_at_ = step->at;
-  return step->taken_off;
+void LipSync::settle_steps(PlantTime now, const ForeignStream& stream, const ForeignStream& leader) {
+  settled_at_ = now;
+  own_steps_ = stream.steps();
+  leaders_steps_ = leader.steps();
+  unsure_ = were_alike_ = false;
+}
+
+Nanos LipSync::unreported(const ForeignStream& stream, const ForeignStream& leader) const {
+  const auto leap = [](const ClockFit& clock) { return clock.doubts() ? clock.leap() : 0ns; };
+  return abs(unchecked(stream, leader) - unchecked_ + leap(stream.clock()) - leap(leader.clock()));
 }
 
 // A locked picture that is captured off the grid plays on it, and its sound goes with it.
-PlantTime LipSync::place_locked(const ForeignStream& sound, const ForeignStream& leader) {
-  if (std::max(sound.started(), leader.started()) > shared_at_) shared_ = 0ns;
-  if (!sound.on_trial() && !leader.on_trial())
-    shared_ += share_step(sound, leader) + share_creep(sound, leader);
-  return sound.stamped_origin() - sound.bridged() - leader.phase() + shared_;
+PlantTime LipSync::place_locked(PlantTime now, const ForeignStream& sound, const ForeignStream& leader) {
+  if (std::exchange(leader_, &leader) != &leader ||
+      std::max(sound.started(), leader.started()) > settled_at_) {
+    shared_ = 0ns;
+    settle_steps(now, sound, leader);
+  }
+  if (!sound.on_trial() && !leader.on_trial()) shared_ += share_steps(now, sound, leader);
+  const bool is_picture = leader.flow().format.essence != Essence::audio;
+  return sound.stamped_origin() - sound.bridged() - (is_picture ? leader.phase() : 0ns) + shared_;
 }
 
 std::optional<LipSync::Gap> LipSync::gap(const ForeignStream& stream, const ForeignStream& other,
                                          Nanos stepped) {
   const Evidence best = LipSync().best_evidence(stream, other, stepped);
-  if (best.basis == Basis::arrival) return std::nullopt;
+  if (best.basis == Basis::arrival ||
+      (best.basis != Basis::reports && (stream.is_unsure() || other.is_unsure())))
+    return std::nullopt;
   return Gap{stream.origin() + stream.waits() - best.origin - other.waits(), best.basis != Basis::reports};
 }
 
@@ -117,7 +131,7 @@ LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const Fore
                                          Nanos stepped) const {
   const PlantTime stamped = leader.origin() + (stream.stamped_origin() - stepped - leader.stamped_origin());
   const Nanos apart = parted(stream, leader, stamped);
-  if (!two_clocks_ && std::max(from_plant_time(stream), from_plant_time(leader)) < kNearPlantTime &&
+  if (!two_clocks_ && is_near_plant_time(stream) && is_near_plant_time(leader) &&
       abs(apart) < kMostApartByEpoch)
     return {Basis::plant_epoch, stamped};
   const std::optional<Nanos> own = stream.reported().origin();
@@ -140,7 +154,6 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
   const bool anew = afresh || leader_ != &leader;
   const LipSync before = *this;
   if (anew) *this = {};
-  placed_anew_ = false;
   // Two clocks never come back together, so what parted them was a queue.
   if (two_clocks_) {
     const Evidence one_clock = LipSync().best_evidence(stream, leader);
@@ -154,18 +167,15 @@ PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const Forei
     basis_ = afresh ? best.basis : std::min(best.basis, before.basis_);
     leader_phase_ = leader.phase();
     if (stream.jumps_in_doubt()) jumps_ = no_jumps(stream, leader, 0ns);
-    shared_at_ = now;
-    crept_by_then_ = leader.crept() - stream.crept();
+    settle_steps(now, stream, leader);
+    unchecked_ = unchecked(stream, leader);
     // A dispute ends with the stream that stepped, whose new start is believed like any other.
     const bool settled = before.disputed_ && stream.bridged() == 0ns && leader.bridged() == 0ns;
     if (before.leader_ == &leader && !settled) {
       calm_ = before.calm_;
       disputed_ = before.disputed_;
     }
-    if (!afresh) return here;
-    const PlantTime origin = despite_steps(stream, leader, best);
-    placed_anew_ = origin == best.origin;
-    return origin;
+    return afresh ? despite_steps(stream, leader, best) : here;
   }
   if (stream.on_trial() || leader.on_trial()) return here;
   return review(now, stream, leader, here, best);
@@ -205,11 +215,14 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
   const bool together = abs(stream.disturbed() - leader.disturbed()) < kStepsTogether;
   const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kStepsTogether;
   here -= leader.phase() - std::exchange(leader_phase_, leader.phase());
-  here += share_step(stream, leader) + share_creep(stream, leader);
+  here += share_steps(now, stream, leader);
+  if (const Nanos sum = unchecked(stream, leader); std::exchange(last_unchecked_, sum) != sum)
+    unchecked_at_ = now;
 
   const auto adopt = [&] {
     basis_ = best.basis;
-    placed_anew_ = true;
+    settle_steps(now, stream, leader);
+    unchecked_ = last_unchecked_;
     proposal_.reset();
     jumps_ = no_jumps(stream, leader, 0ns);
     disputed_ = false;
@@ -232,7 +245,16 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
     case Basis::arrival:
       return here;
     case Basis::reports:
+      if (stream.clock().is_broken() || leader.clock().is_broken())
+        return here;  // they may show either side of it
       if (basis_ == Basis::reports) here += judge_jumps(now, stream, leader, change);
+      // They need only be good enough to say whether small steps were of the content.
+      if (stream.reported().reported_after(unchecked_at_) &&
+          leader.reported().reported_after(unchecked_at_)) {
+        const Nanos believed = last_unchecked_ - unchecked_;
+        if (abs(best.origin - here + believed) < abs(best.origin - here) / 2) here -= believed;
+        if (abs(best.origin - here) <= kReportsLeeway) unchecked_ = last_unchecked_;
+      }
       return reports_insist(now, stream, leader, best.origin - here) ? adopt() : here;
     default: {
       // After a step in one stream alone, either the old timestamps were wrong or the new ones are. Arrival
@@ -266,7 +288,7 @@ Nanos LipSync::judge_jumps(PlantTime now, const ForeignStream& stream, const For
     if (!jumps_->any && abs(disturbed - jumps_->misfit_changed) < kReportAhead)
       jumps_->misfit = jumps_->earlier_misfit;
     if (const std::optional<Step>& step = stream.last_step(); step && step->at > jumps_->counted_to)
-      jumps_->believed += step->size - step->taken_off - step->taken_back;
+      jumps_->believed += step->size - step->taken_off;
     jumps_->counted_to = disturbed;
     jumps_->any = true;
   }
@@ -287,10 +309,9 @@ Nanos LipSync::judge_jumps(PlantTime now, const ForeignStream& stream, const For
   }
   Nanos move{0};
   if (jumps_) {
-    if (!can_judge_jumps(now, stream, leader)) return 0ns;
+    if (!can_judge_jumps(stream, leader)) return 0ns;
     const Nanos shown = change - jumps_->misfit;
     const Nanos bridged = stream.bridged() - leader.bridged() - jumps_->bridged;
-    placed_anew_ = true;
     for (const Nanos each : {bridged, -jumps_->believed, bridged - jumps_->believed}) {
       if (abs(each) <= kLongestJoin && abs(shown - each) < abs(shown - move) / 2) move = each;
     }
@@ -303,7 +324,7 @@ Nanos LipSync::judge_jumps(PlantTime now, const ForeignStream& stream, const For
 // wall clock reaches one before the other.
 bool LipSync::reports_insist(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
                              Nanos change) {
-  if (abs(change) <= kReportTolerance) {
+  if (abs(change) <= kReportsLeeway) {
     proposal_.reset();
     return false;
   }
@@ -324,7 +345,12 @@ Nanos LipSync::drift(PlantTime now, const ForeignStream& stream, const ForeignSt
   if (abs(change) > kSuddenShift && !young) sudden_ += change;
   sudden_ = std::clamp(sudden_, std::min(apart, 0ns), std::max(apart, 0ns));
   const Nanos slow = apart - sudden_;
-  if (abs(slow) <= stream.flow().input_buffer / 2 + frame_period(stream.flow().format.rate)) return 0ns;
+  const Flow& flow = stream.flow();
+  // Sound that only arrival places is resampled back, before it can cost its picture a slip.
+  const bool is_steered = basis_ == Basis::arrival && flow.format.essence == Essence::audio && !young;
+  if (abs(slow) <=
+      (is_steered ? flow.input_buffer / 4 : flow.input_buffer / 2 + frame_period(flow.format.rate)))
+    return 0ns;
   parted_ = sudden_;
   return slow;
 }

@@ -15,11 +15,11 @@ bool can_hold(const Flow& flow, Nanos later);  // or earlier, if negative
 // Whether their input buffers are the same but for being rounded to frames.
 bool wait_alike(const Flow& flow, const Flow& other);
 
-// Whether their last steps came so close that they may be one step of their sender's clock.
-bool have_stepped_together(const ForeignStream& stream, const ForeignStream& other);
+// Whether its timestamps count from the epoch, on TAI or UTC.
+bool is_near_plant_time(const ForeignStream& stream);
 
 // Whether both have reported since either last stepped, so that their reports show what its jumps were.
-bool can_judge_jumps(PlantTime now, const ForeignStream& stream, const ForeignStream& other);
+bool can_judge_jumps(const ForeignStream& stream, const ForeignStream& other);
 
 // Once a stream has been placed, its timestamps keep it there. It is moved only on better evidence than put
 // it there, so one wild report, a step in one stream or a slower path moves nothing.
@@ -29,7 +29,7 @@ class LipSync {
   PlantTime place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, PlantTime here,
                   bool afresh);
   bool follows(const ForeignStream& leader) const { return leader_ == &leader; }
-  PlantTime place_locked(const ForeignStream& sound, const ForeignStream& leader);
+  PlantTime place_locked(PlantTime now, const ForeignStream& sound, const ForeignStream& leader);
 
   // How much later than the other a stream plays. Nothing if only their arrival relates them.
   struct Gap {
@@ -43,14 +43,17 @@ class LipSync {
   // timestamps fit their arrival no better, by a frame.
   static bool refutes_steps(const ForeignStream& stream, const ForeignStream& other);
 
-  // The last place that it gave was where the evidence put it, whatever had been taken off before.
-  bool has_placed_anew() const { return placed_anew_; }
-
   bool is_by_arrival() const { return basis_ == Basis::arrival; }
   bool is_by_reports() const { return basis_ == Basis::reports; }
 
   // A step has been taken off, though the new timestamps fit the arrivals better. Either may be right.
   bool is_disputed() const { return disputed_; }
+
+  // Its steps and its leader's do not add up to the same, and nothing shows which to believe.
+  bool is_unsure() const { return unsure_; }
+
+  // By how much small steps may have put it out since reports last bore its place out.
+  Nanos unreported(const ForeignStream& stream, const ForeignStream& leader) const;
 
   // For a hand-over: how good the evidence was that placed it, and which moves that place has in it.
   void write_hand_over(pb::InputHandOver& out) const;
@@ -94,8 +97,9 @@ class LipSync {
     Nanos leaders{0};
   };
 
-  Nanos share_step(const ForeignStream& stream, const ForeignStream& leader);  // returns the move that is due
-  Nanos share_creep(const ForeignStream& stream, const ForeignStream& leader);  // likewise
+  // Returns the move that is due.
+  Nanos share_steps(PlantTime now, const ForeignStream& stream, const ForeignStream& leader);
+  void settle_steps(PlantTime now, const ForeignStream& stream, const ForeignStream& leader);
   PlantTime despite_steps(const ForeignStream& stream, const ForeignStream& leader,
                           const Evidence& best) const;
   Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader, Nanos stepped = 0ns) const;
@@ -109,17 +113,21 @@ class LipSync {
   const ForeignStream* leader_ = nullptr;
   Basis basis_ = Basis::arrival;
   Nanos leader_phase_{0};
-  PlantTime shared_at_;     // no step until then is shared again
-  Nanos shared_{0};         // such moves of a locked stream together
-  PlantTime stepped_at_;    // the stream's last step
-  Nanos crept_by_then_{0};  // its leader, more than itself
+  PlantTime settled_at_;
+  Steps own_steps_;  // by then
+  Steps leaders_steps_;
+  bool unsure_ = false;
+  bool were_alike_ = false;  // so a later doubt of what either made of them is of no account
+  Nanos shared_{0};          // all the moves that steps have given a locked stream
+  Nanos unchecked_{0};       // its steps less its leader's, when reports last agreed with its place
+  Nanos last_unchecked_{0};
+  PlantTime unchecked_at_;  // when that last changed
   std::optional<Proposal> proposal_;
   std::optional<Calm> calm_;
   std::optional<Jumps> jumps_;
   Nanos usual_{0};   // how much later than its leader it came, when it was placed
   Nanos parted_{0};  // and how much more than that since
   Nanos sudden_{0};  // of which so much came suddenly
-  bool placed_anew_ = false;
   bool disputed_ = false;
   bool two_clocks_ = false;  // they have drifted apart, so their timestamps say nothing of each other
 };

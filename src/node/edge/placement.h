@@ -41,6 +41,13 @@ class Placement {
     splices_.clear();
   }
 
+  // The resampler has moved the sound that much later, with no gap.
+  void slide(Nanos by) {
+    start_ += by;
+    cohort_start_ += by;
+    owed_ -= by;
+  }
+
   // The gap is a frame, and `longer`. So there is none if that is minus a frame.
   void move(PlantTime now, PlantTime origin, Nanos longer) {
     const PlantTime before = std::exchange(start_, start_for(origin));
@@ -66,6 +73,8 @@ class Placement {
   Cohort cohort_at(PlantTime time) const { return time < cohort_from_ ? former_cohort_ : cohort_; }
   bool has_left_cohort() const { return start_ != cohort_start_; }  // it has moved since that was set
 
+  void leave_cohort() { cohort_start_ = {}; }
+
   // The frame in progress keeps the one that it began with, since a destination goes by its first packet.
   void set_cohort(PlantTime now, Cohort cohort) {
     cohort_start_ = start_;
@@ -73,11 +82,13 @@ class Placement {
     const PlantTime began = frame_start(frame_at(now - lag_, rate_), rate_);
     former_cohort_ = cohort_at(began);
     cohort_ = cohort;
-    cohort_from_ = std::max(began + 1ns, splices_.empty() ? began : splices_.back().from);
+    cohort_from_ = std::max(began + kFirstSample, splices_.empty() ? began : splices_.back().from);
   }
 
  private:
   static constexpr Nanos kLongestStall = 1s;  // after which capture still catches up
+
+  static constexpr Nanos kFirstSample = 21us;  // of a frame is within this of its start
 
   struct Splice {
     PlantTime before;

@@ -11,9 +11,34 @@
 namespace fabric::edge {
 namespace {
 
-// A tiny step is judged again once a whole window has passed, and until drift could have hidden it.
-constexpr Nanos kReviewedFrom = 1s;
+// A small step is judged again once a whole window has passed, and until drift could have hidden it.
+constexpr Nanos kReviewedFrom = 600ms;
 constexpr Nanos kReviewedUntil = 3s;
+
+constexpr Nanos kLongestBreak = 1s;
+constexpr Nanos kBetweenFits = 20ms;  // of sound
+
+// A sender that counts from a clock begins its packets on that clock's milliseconds, whose timestamps are
+// multiples of this however often they have wrapped. One that stamps each by reading a clock may be out by
+// another amount soon, so its timestamps must first hold for a while, and for longer once they have not.
+constexpr std::uint32_t kOnTheMillisecond = 16;
+constexpr Nanos kFirstProof = 1500ms;
+constexpr Nanos kLaterProof = 6s;
+
+// With the bound between these, a stream stays as it was, so that its sound does not come and go.
+constexpr Nanos kSureWithin = 14us;
+constexpr Nanos kUnsureBeyond = 18us;
+
+// A smaller step cannot be told from the rounding of a creep, and is believed like one.
+constexpr Nanos kLeastSoundStep = 40us;
+constexpr Nanos kLeastPictureStep = 50us;
+
+constexpr std::int64_t kMostCreptInAFrame = kMostCrept / 5;
+
+ClockFit new_fit(const Flow& flow, std::int64_t phase) {
+  // The timestamps of one coded frame of sound share their error.
+  return {time_of(flow, 1), time_of(flow, phase), flow.format.essence == Essence::audio ? 3 : 1};
+}
 
 // Where a packet's rows lie in their picture. They are sent in order, one field after the other.
 struct Rows {
@@ -44,7 +69,8 @@ StepBridge::StepBridge(const Flow& flow)
     : flow_(&flow),
       sequence_(framed() ? ticks_in(flow, frame()) : 0,
                 flow.format.essence == Essence::data || flow.format.compressed(),
-                flow.format.compressed() ? wire::most_fragments(flow.format) : 0) {}
+                flow.format.compressed() ? wire::most_fragments(flow.format) : 0),
+      fit_(new_fit(flow, 0)) {}
 
 Piece StepBridge::read(const Arrival& arrival) const {
   const Format& format = flow_->format;
@@ -68,7 +94,10 @@ void StepBridge::begin(Piece& first) {
   const std::uint32_t timestamp = first.packet.header.timestamp;
   if (locked() && framed()) phase_ticks_ = off_grid(on_plant_time(*flow_, timestamp, first.time));
   first_timestamp_ = timestamp - static_cast<std::uint32_t>(phase_ticks_);
-  if (std::abs(phase_ticks_) <= 1) phase_ticks_ = 0;
+  if (std::abs(phase_ticks_) <= 1) first_error_ = std::exchange(phase_ticks_, 0);
+  fit_ = new_fit(*flow_, phase_ticks_);
+  fit_.add(0ns, time_of(phase_ticks_), kSmallJumpsTrial);
+  if (!framed() && !locked() && timestamp % kOnTheMillisecond != 0) unproven_until_ = kFirstProof;
   locate(first);
   arrival_origin_ = first.punctual_origin;
   skew_ = first.skew;
@@ -104,33 +133,18 @@ void StepBridge::locate(Piece& piece) const {
   if (!framed()) find_creep(piece);
 }
 
-std::int64_t StepBridge::advance_of(const Piece& sound) const {
-  return sound.counted
-             ? std::max<std::int64_t>(sound.place.next - sound.jump - sequence_.reached(), 0)
-             : std::max<std::int64_t>(sound.place.ticks - std::max(last_ticks_, sequence_.reached()), 0);
-}
-
 void StepBridge::find_creep(Piece& sound) const {
   sound.crept = 0;
-  if (sound.jump == 0 || !sound.counted || follows_odd_size(sound)) return;
-  if (advance_of(sound) > 0) {
-    if (sound_creep_.explains(sound.jump, advance_of(sound))) sound.crept = std::exchange(sound.jump, 0);
-  } else if (sound_creep_.has_begun() && is_part_of_a_packet(sound, sound.jump)) {
-    // It was sent before they last crept, so its number places it.
+  const bool is_rounded = sequence_.is_next(sound.place.sequence) && abs(time_of(sound.jump)) < kRounding;
+  const bool is_small =
+      sound.counted ? is_rounded || is_part_of_a_packet(sound, sound.jump) : std::abs(sound.jump) == 1;
+  if (sound.jump == 0 || !is_small || follows_odd_size(sound)) return;
+  if (sound.place.next - sound.jump > sequence_.reached()) {
+    sound.crept = std::exchange(sound.jump, 0);
+  } else {  // it was sent before they last crept, so its number places it
     sound.place.next -= sound.jump;
     sound.place.ticks -= std::exchange(sound.jump, 0);
   }
-}
-
-bool StepBridge::has_whole_periods() const {
-  const auto [frames, seconds] = flow_->format.rate;
-  return std::int64_t{kVideoClockRate} * seconds % frames == 0;
-}
-
-Phase StepBridge::phase() const {
-  if (!framed()) return sound_creep_.phase(phase_ticks_);
-  return {time_of(phase_ticks_) +
-          duration_cast<Nanos>(kOneTick * creep_.part_of_a_tick(has_whole_periods()))};
 }
 
 bool StepBridge::is_part_of_a_packet(const Piece& piece, std::int64_t jump) const {
@@ -191,26 +205,17 @@ bool StepBridge::believes(std::int64_t jump, Nanos scatter) const {
   return reported_ && !framed() && abs(time_of(jump)) <= unmeasured;
 }
 
-bool StepBridge::wobbles(const Piece& piece, std::int64_t jump) const {
-  return last_step_ && piece.time - last_step_->at < kFarJump && is_part_of_a_packet(piece, jump);
-}
-
 // A sender that has paused comes back as late as its timestamps say. One whose clock has stepped does not.
 bool StepBridge::is_step(const Piece& piece) const {
   if (!is_plausible(piece)) return !runs_on(piece);
   if (piece.jump == 0) return false;
   const Nanos jump = time_of(piece.jump);
   if (!framed()) {
-    // Only the clips of a playlist overlap. One sample is rounding.
-    if (std::abs(piece.jump) == 1 || (abs(jump) <= kSmallJump && (follows_odd_size(piece) || !piece.counted)))
-      return false;
-    // Timestamps that wobble must be taken off both ways, or their errors would add up.
-    if (wobbles(piece, piece.jump)) return true;
+    // Only the clips of a playlist overlap.
+    if (abs(jump) <= kSmallJump && (follows_odd_size(piece) || !piece.counted)) return false;
     if (believes(piece.jump, usual_scatter())) return false;
     if (reported_ && jump < 0ns && -jump <= kLongestJoin) return piece.earliness < jump / 2;
-    return jump < kLeastPause ||
-           (!sequence_.is_next(piece.place.sequence) && is_part_of_a_packet(piece, piece.jump)) ||
-           piece.earliness > jump / 2;
+    return jump < 0ns || piece.earliness > jump / 2;
   }
   // From half a frame on, a picture would be filed with its neighbour, and data that goes back from a
   // quarter. A second field may rightly be that far out.
@@ -255,22 +260,17 @@ std::optional<Piece> StepBridge::confirmed_by(const Piece& piece) const {
 void StepBridge::take_off(std::int64_t step) {
   first_timestamp_ += static_cast<std::uint32_t>(step);
   bridged_ += step;
-  believed_ = 0;
 }
 
-void StepBridge::note_small_step(PlantTime now, std::int64_t step) {
-  if (!framed() && abs(time_of(step)) <= kSmallJump) noise_.add(now, step);
+void StepBridge::believe(Nanos jump) {
+  steps_.jumped += last_believed_ = jump;
+  ++steps_.count;
 }
 
-bool StepBridge::is_rounding(const Piece& piece) const {
-  return !locked() && noise_.is_rounding() && sequence_.is_next(piece.place.sequence) &&
-         is_part_of_a_packet(piece, piece.jump);
-}
-
-// Once noise is over, the sound must lie where its timestamps put it.
-bool StepBridge::is_noisy() const {
-  return noise_.goes_on() || (noise_.has_been_found() &&
-                              std::abs(noise_.taken_off() + sound_creep_.unbelieved(phase_ticks_)) > 1);
+Steps StepBridge::steps() const {
+  Steps all = steps_;
+  all.jumped += all.taken_off = bridged();
+  return all;
 }
 
 bool StepBridge::bridge(const Piece& piece) {
@@ -280,42 +280,22 @@ bool StepBridge::bridge(const Piece& piece) {
   const bool is_next = sequence_.is_next(piece.place.sequence);
   const bool returns = !is_next && abs(time_of(piece.jump + last_bridged_)) < frame() && last_step_ &&
                        piece.time - last_step_->at < kFarJump && !piece.counted;
-  const bool is_rounded = is_rounding(piece);
   const std::int64_t step = returns ? -last_bridged_ : piece.jump;
   stray_.clear();
-  // A small pause or overlap that another jump follows so soon was a wobble too.
-  const std::int64_t before = trial_ ? trial_->pause : wobbles(piece, step) ? believed_ : 0;
-  const bool wobbled = before != 0 && is_part_of_a_packet(piece, before);
-  if (wobbled) {
-    take_off(before);
-    note_small_step(piece.time, before);
-    believed_jumps_.settle(time_of(before));
-    if (!trial_) misfiled_ = believed_from_;
-  }
-  const Nanos taken_back = wobbled && !trial_ ? time_of(before) : 0ns;
-  const Step last = wobbles(piece, step) ? last_step_.value_or(Step{}) : Step{};
-  const Nanos earlier = last.earlier + last.taken_off + (wobbled ? time_of(before) : 0ns);
-  // Unless it just undoes the last, it may as well be the end of a short clip.
-  if (reported_ && wobbles(piece, step) &&
-      abs(time_of(step) + last_step_.value_or(Step{}).size) > kOneSample / 2) {
-    believed_jumps_.add(piece.time, 0ns, {});
-  } else if (wobbles(piece, step)) {
-    believed_jumps_.settle(0ns);
-  }
   trial_.reset();
   if (piece.counted && !is_next && step < 0 && !is_part_of_a_packet(piece, step))
     trial_ = {piece.time, usual_origin()};
+  // A clip that overlaps the last cannot leave before that has, so it is late until it has caught up.
+  if (is_next && reported_ && !framed() && step < 0 && time_of(-step) <= kLongestJoin)
+    trial_ = {.began = piece.time, .usual_origin = usual_origin(), .lasts = time_of(-step) + kInCadence};
   take_off(step);
-  note_small_step(piece.time, step);
-  if (!framed()) sound_creep_.note_step(step);
+  ++steps_.count;
   last_bridged_ = step;
-  last_step_ = {piece.time,           time_of(step), time_of(step), piece.counted,
-                wobbles(piece, step), taken_back,    earlier};
+  last_step_ = {piece.time, time_of(step), time_of(step), piece.counted};
   Piece first = piece;
   locate(first);
   // A measured step moves nothing. If this one would, the count is lost and the stream must start afresh.
-  if (!framed() && is_next && !wobbled && first.place.ticks != sequence_.reached()) return false;
-  if (is_rounded) return true;  // it is followed like any other
+  if (!framed() && is_next && first.place.ticks != sequence_.reached()) return false;
   withheld_ = first.place.ticks;
   sequence_.add(first.place);
   return true;
@@ -337,12 +317,12 @@ bool StepBridge::try_step(Piece& piece) {
     return false;
   }
   if (trial_->usual_origin - piece.punctual_origin <= time_of(missed) / 2) {
-    const bool is_small = pause != 0 && time_of(pause) <= kSmallJump;
-    if (abs(piece.time - trial_->began) > (is_small ? kSmallJumpsTrial : kTrial)) trial_.reset();
+    if (abs(piece.time - trial_->began) > trial_->lasts) trial_.reset();
     return false;
   }
   take_off(missed);
-  note_small_step(piece.time, missed);
+  if (pause != 0) steps_.jumped -= std::exchange(last_believed_, 0ns);
+  ++steps_.count;
   last_bridged_ = pause;
   if (framed() && pause != 0) misfiled_ = trial_->from;
   usual_origin_ = trial_->usual_origin;
@@ -359,25 +339,18 @@ void StepBridge::try_pause(const Piece& piece) {
   const std::int64_t least = framed() ? ticks_in(*flow_, frame() / 2) : 1;
   if (flow_->format.essence == Essence::data || piece.second_field) return;
   if (trial_ || !piece.counted || piece.jump <= least || follows_odd_size(piece)) return;
+  last_believed_ = 0ns;
   if (time_of(piece.jump) / 2 < patience(*flow_))
-    trial_ = {piece.time, usual_origin(), piece.jump, piece.place.ticks};
+    trial_ = {piece.time, usual_origin(), piece.jump, piece.place.ticks,
+              time_of(piece.jump) <= kSmallJump ? kSmallJumpsTrial : kTrial};
 }
 
 bool StepBridge::follow(Piece& piece) {
   stray_.clear();
   if (!is_plausible(piece)) arrival_origin_ = piece.punctual_origin;
   if (try_step(piece)) return true;
-  if (!framed() && !follows_odd_size(piece)) {
-    sound_creep_.follow(piece.jump + piece.crept, advance_of(piece), piece.crept != 0);
-    phase_ticks_ += piece.crept;
-    piece.doubtful |= locked() && phase_ticks_ != 0;
-  }
-  // Some senders round each timestamp of sound by itself. One packet of another size is no rounding.
-  if (!framed() && std::abs(piece.jump) == 1 && !follows_odd_size(piece)) {
-    piece.doubtful |= locked();
-    piece.place.next -= piece.jump;
-    piece.place.ticks -= std::exchange(piece.jump, 0);
-  }
+  phase_ticks_ += piece.crept;
+  piece.doubtful |= !framed() && locked() && phase_ticks_ != 0;
   // A pause leaves a hole, which outputs mark. Sound that overlaps is given one.
   const Nanos jump = piece.jump == 0 ? 0ns : time_of(piece.jump);
   const bool overlaps = jump < 0ns && (!framed() || (locked() && -jump > frame() / 2));
@@ -388,8 +361,7 @@ bool StepBridge::follow(Piece& piece) {
   if (overlaps) withheld_ = piece.place.ticks - piece.jump;
   if (overlaps || leaps) {
     last_step_ = {piece.time, jump};
-    believed_ = believes(piece.jump, 0ns) ? piece.jump : 0;
-    believed_from_ = piece.place.ticks;
+    believe(framed() ? jump - time_of(off_grid(piece.jump)) : jump);  // the rest is a break of its clock
     const bool is_tried = trial_ && trial_->pause != 0 && trial_->from == piece.place.ticks;
     if (!piece.counted && believes(piece.jump, kLongestJoin)) {
       believed_jumps_.add(piece.time, jump, {});  // packets that it overtook hide its size from arrival
@@ -397,92 +369,104 @@ bool StepBridge::follow(Piece& piece) {
       believed_jumps_.add(piece.time, jump, origins_);
     }
   }
-  const bool rephased = framed() && follow_phase(piece);
-  if (rephased && !on_trial()) trial_.reset();
-  if (rephased) locate(piece);
-  return overlaps || leaps || rephased;
+  return follow_clock(piece) || overlaps || leaps;
 }
 
-// A locked picture that creeps past half a frame belongs to the next, which is a new phase.
-void StepBridge::follow_creep(Piece& piece) {
-  const std::int64_t periods =
-      frame_of(RtpTicks{piece.place.ticks - drifted_.ticks}, flow_->format.rate).value;
-  const std::int64_t phase =
-      phase_ticks_ + creep_.follow(off_grid(piece.place.ticks - phase_ticks_), periods, has_whole_periods());
-  if (phase == phase_ticks_ || (locked() && off_grid(phase) != phase)) return;
-  crept_ += phase - std::exchange(phase_ticks_, phase);
-  locate(piece);
+// Gives the fit each frame's first timestamp, or some of the sound's. Returns whether they have stepped.
+bool StepBridge::follow_clock(Piece& piece) {
+  const std::int64_t ticks = piece.place.ticks - phase_ticks_;
+  const Format& format = flow_->format;
+  const FrameNumber frame = format.essence == Essence::data ? FrameNumber{frame_index(format, ticks)}
+                                                            : frame_of(RtpTicks{ticks}, format.rate);
+  const Nanos count = framed() ? frame_start(frame, format.rate).time_since_epoch() : time_of(ticks);
+  if (piece.second_field || count - fitted_ < (framed() ? 1ns : kBetweenFits)) return false;
+  // A break lasts until arrival has shown what it was, or is not going to.
+  const Nanos leap = abs(fit_.leap());
+  const Nanos blur = floors_ ? floors_->blur(fit_.leap()) : 0ns;
+  const Nanos holds = leap > kSmallJump && blur < leap / 8                       ? 0ns
+                      : framed() && blur > leap / 3 && leap >= kLeastPictureStep ? kLongestBreak
+                                                                                 : kSmallJumpsTrial;
+  const std::optional<Nanos> step = fit_.add(count, time_of(piece.place.ticks - first_error_) - count, holds);
+  const bool was_unproven = std::exchange(fitted_, count) < unproven_until_;
+  is_noisy_ = fit_.bound() > (is_noisy_ ? kSureWithin : kUnsureBeyond);
+  if (fit_.is_broken() && !floors_) {
+    floors_ = {.usual = usual_origin(), .any_packet = arrival_origin_, .unproven = was_unproven};
+    for (const std::optional<PlantTime>& each : calm_origins_)
+      floors_->unsteady = std::max(floors_->unsteady, abs(each.value_or(floors_->usual) - floors_->usual));
+  }
+  if (floors_ && floors_->unproven) unproven_until_ = count + kLaterProof;
+  const bool stepped = step && judge_step(piece, *step);
+  if (floors_ && !fit_.is_broken()) {
+    window_.is_calm = false;
+    floors_.reset();
+  }
+  return (framed() && follow_frames(piece)) || stepped;
 }
 
-// Returns whether the pictures now come as their own timestamps say, so that the step was a new phase.
-bool StepBridge::put_back(PlantTime now) {
-  if (overruled_ && abs(now - overruled_->at) > kReviewedUntil) overruled_.reset();
-  if (!overruled_ || now - overruled_->at < kReviewedFrom) return false;
-  const std::int64_t ticks = overruled_->ticks;
-  const Nanos later = usual_origin() - overruled_->usual_origin;
-  if (abs(later) < abs(later - time_of(ticks))) return false;
-  usual_origin_ = overruled_->usual_origin;
-  overruled_.reset();
-  take_off(-ticks);
-  phase_ticks_ += ticks;
-  window_ = {};
-  drifted_ = {.ticks = drifted_.ticks + ticks};
-  last_step_ = {now, time_of(ticks)};
+// If packets come as they did by their count, only the timestamps have stepped, and that is taken off. If
+// they come as their timestamps say, the content has moved. Timestamps that were noisy, or had yet to be
+// proven, are no better than the new ones, and reports will check those of sound better than arrival can.
+bool StepBridge::judge_step(Piece& piece, Nanos size) {
+  const Floors floors = floors_.value_or(Floors{});
+  const bool is_slight = abs(size) < (framed() ? kLeastPictureStep : kLeastSoundStep);
+  const bool noise_is_over = fit_.bound() > 0ns && !fit_.is_noisy();
+  const bool is_clear = floors.blur(size) <= abs(size) / 3;
+  const Nanos moved = floors.since - floors.usual;
+  const bool is_for_reports = reported_ && !framed() && (!is_clear || abs(moved) > abs(moved - size));
+  if (is_slight || floors.unproven || noise_is_over || is_for_reports) {
+    believe(size);
+    steps_.unchecked += size;
+    return false;
+  }
+  const bool is_taken_off = (!framed() && abs(size) < kLeastPause) || abs(moved) <= abs(moved - size);
+  if (framed() && !is_clear) {
+    ++steps_.unsure;
+    steps_.unchecked += size;
+  }
+  steps_.small += abs(size) <= kSmallJump ? 1 : 0;
+  last_step_ = {piece.time, size, is_taken_off ? size : 0ns, is_taken_off};
+  if (framed()) verdict_ = {piece.time, floors.usual, size};
+  if (!is_taken_off) {
+    believe(size);
+    return true;
+  }
+  const std::int64_t ticks = ticks_in(*flow_, size + residue_ + time_of(1) / 2);
+  residue_ += size - time_of(ticks);
+  if (abs(residue_) < 1us) residue_ = 0ns;
+  take_off(ticks);
+  ++steps_.count;
+  fit_.shift(-time_of(ticks));
+  phase_ticks_ = framed() ? ticks_in(*flow_, fit_.phase_at(fitted_) + 1us) : phase_ticks_ - ticks;
+  window_ = {};  // those packets seemed to come early or late by that much
+  arrival_origin_ = floors.any_packet;
+  piece.place.ticks -= ticks;
+  piece.place.next -= ticks;
+  piece.punctual_origin += time_of(ticks);
+  if (framed()) locate(piece);
   return true;
 }
 
-// Pictures that have left their grid by less than a frame, and keep to another. If they come as they did
-// before, only the timestamps have stepped. Otherwise they are captured at another phase.
-bool StepBridge::follow_phase(Piece& piece) {
-  const std::int64_t ticks = piece.place.ticks;
-  if (piece.second_field || ticks <= drifted_.ticks) return false;
-  const bool is_picture = flow_->format.essence == Essence::video;
-  if (is_picture) follow_creep(piece);
-  const bool exact = is_picture && creep_.is_exact();
-  const std::int64_t change = off_grid(ticks - phase_ticks_);
-  const bool tiny = std::abs(change) <= kExactTicks + ticks_in(*flow_, kRounding);
-  const bool on_grid = locked() || exact ? std::abs(change) <= creep_.tolerance() : tiny;
-  piece.off_phase = exact && !on_grid;
-  if (on_grid || drifted_.frames == 0 || std::abs(off_grid(ticks - drifted_.phase)) > kExactTicks) {
-    // A change that had yet to be judged is part of this one, and must not pass for the usual.
-    const bool adds_to_last = !on_grid && drifted_.frames >= (exact ? 1 : kSureOfPhase);
-    const PlantTime usual = adds_to_last ? drifted_.usual_origin : usual_origin();
-    drifted_ = {.phase = off_grid(ticks), .earliness = Nanos::min(), .usual_origin = usual};
+// Keeps the grid on which frames are filed near their timestamps. Returns whether a locked picture has crept
+// past half a frame, and so belongs to the next.
+bool StepBridge::follow_frames(Piece& piece) {
+  const std::int64_t before = phase_ticks_;
+  const std::int64_t off = off_grid(piece.place.ticks - phase_ticks_);
+  frames_off_ = abs(time_of(off)) > kSmallJump ? frames_off_ + 1 : 0;
+  if (frames_off_ >= kSureOfPhase) {
+    phase_ticks_ += off;
+  } else if (!fit_.is_broken()) {
+    phase_ticks_ += std::clamp(ticks_in(*flow_, fit_.phase_at(fitted_) + 1us) - phase_ticks_,
+                               -kMostCreptInAFrame, kMostCreptInAFrame);
   }
-  drifted_.ticks = ticks;
-  if (exact) drifted_.phase = off_grid(ticks);  // the new phase may creep too
-  drifted_.earliness = std::max(drifted_.earliness, drifted_.usual_origin - piece.punctual_origin);
-  if (on_grid) return put_back(piece.time);
-  if (++drifted_.frames < kSureOfPhase) return false;
-
-  const Nanos size = time_of(change);
-  // The best of three arrivals is no finer than a path's jitter.
-  if (tiny && drifted_.frames * frame() < kSmallJumpsTrial) return false;
-  // A change that undoes the last is judged as that was, or errors that jitter causes would add up.
-  const auto undoes = [&](std::int64_t earlier) {
-    return abs(size) <= kSmallJump && std::abs(earlier + change) <= kExactTicks;
-  };
-  const bool stepped = undoes(bridged_) || (!undoes(phase_ticks_ - crept_) &&
-                                            abs(drifted_.earliness - size) < abs(drifted_.earliness));
-  const std::int64_t unwrapped = phase_ticks_ + change;
-  overruled_.reset();
-  const std::int64_t step = stepped ? change - creep_.settle_step() : 0;
-  if (stepped) {
-    if (tiny && !undoes(bridged_)) overruled_ = {piece.time, drifted_.usual_origin, step};
-    take_off(step);
-    phase_ticks_ += change - step;
-    crept_ += change - step;
-    window_ = {};  // those frames seemed to come early or late by that much
-    usual_origin_ = drifted_.usual_origin;
-  } else {
-    phase_ticks_ = locked() ? off_grid(ticks) : unwrapped;
-    creep_.settle(change);
+  const std::int64_t beyond = locked() && !fit_.is_broken() ? phase_ticks_ - off_grid(phase_ticks_) : 0;
+  if (beyond != 0) {
+    phase_ticks_ -= beyond;
+    fit_.shift(beyond > 0 ? -frame() : frame());
+    withheld_ = piece.place.ticks;
+    last_step_ = {piece.time};
   }
-  drifted_ = {.ticks = ticks};
-  // After a tiny change each picture keeps its frame, so none need be black.
-  if (!tiny || (!stepped && std::abs(phase_ticks_ - unwrapped) > kExactTicks)) withheld_ = ticks - step;
-  last_step_ = {piece.time, stepped ? time_of(step) : size, time_of(step), stepped};
-  return true;
+  if (phase_ticks_ != before) locate(piece);
+  return beyond != 0;
 }
 
 bool StepBridge::withholds(const Place& place) const {
@@ -497,12 +481,18 @@ void StepBridge::count(const Piece& piece) {
   if (piece.second_field || piece.place.along != 0) return;
   window_.first_packet = std::min(window_.first_packet, piece.punctual_origin);
   if (!usual_origin_) usual_origin_ = piece.punctual_origin;
+  if (floors_) floors_->since = std::min(floors_->since, piece.punctual_origin + fit_.leap());
+  if (verdict_ && (floors_ || piece.time - verdict_->at > kReviewedUntil)) verdict_.reset();
+  if (verdict_ && piece.time - verdict_->at > kReviewedFrom &&
+      abs(usual_origin() - verdict_->usual_origin) > abs(verdict_->size) / 2) {
+    ++steps_.unsure;
+    verdict_.reset();
+  }
 }
 
 void StepBridge::note_stored(const Piece& piece) {
   last_ticks_ = piece.place.ticks;
   window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
-  noise_.note_arrival(piece.time);
   believed_jumps_.note_arrival(piece.time, piece.punctual_origin);
   window_.latest = std::max(window_.latest, piece.punctual_origin);
   window_.skew = std::min(window_.skew, piece.skew);
@@ -515,7 +505,10 @@ void StepBridge::note_stored(const Piece& piece) {
 
 void StepBridge::close_window() {
   const Window window = std::exchange(window_, {});
-  if (window.first_packet != PlantTime::max()) usual_origin_ = window.first_packet;
+  if (window.first_packet != PlantTime::max() && window.is_calm && !floors_) {
+    usual_origin_ = window.first_packet;
+    calm_origins_ = {usual_origin_, calm_origins_[0], calm_origins_[1]};
+  }
   if (window.any_packet == PlantTime::max()) return;
   arrival_origin_ = window.any_packet;
   origins_ = {arrival_origin_, origins_[0], origins_[1]};

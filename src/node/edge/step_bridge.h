@@ -6,9 +6,8 @@
 
 #include "node/edge/arrival.h"
 #include "node/edge/believed_jumps.h"
-#include "node/edge/creep.h"
+#include "node/edge/clock_fit.h"
 #include "node/edge/sequence.h"
-#include "node/edge/sound_noise.h"
 #include "node/edge/times.h"
 
 namespace fabric::pb {
@@ -23,12 +22,11 @@ struct Piece : Arrival {
 
   Place place;
   std::int64_t jump = 0;
-  std::int64_t crept = 0;     // of sound, in place of a jump
+  std::int64_t crept = 0;     // of sound: a small jump, which leaves the count of samples alone
   bool counted = false;       // its sequence number bears that out
   PlantTime punctual_origin;  // the origin that would have it come just at its time, on the faster leg
   Nanos earliness{0};         // against the stream's usual
   bool doubtful = false;      // as a locked sender's
-  bool off_phase = false;     // it begins a picture that was not captured at its stream's phase
 };
 
 struct Step {
@@ -36,14 +34,27 @@ struct Step {
   Nanos size{0};
   Nanos taken_off{0};     // all of it, or none if it was taken for a pause or a new phase
   bool measured = false;  // by the sequence numbers
-  bool wobbles = false;
-  Nanos taken_back{0};  // the jump before it, which had been believed
-  Nanos earlier{0};     // all that was taken off in the wobbles that led up to it
+};
+
+// All of a stream's steps together.
+struct Steps {
+  Nanos jumped{0};
+  Nanos taken_off{0};
+  Nanos unchecked{0};  // by arrival, and left to reports
+  int count = 0;
+  int small = 0;
+  int unsure = 0;  // arrival could not tell what they were
+
+  Steps since(const Steps& before) const {
+    return {jumped - before.jumped, taken_off - before.taken_off, unchecked - before.unchecked,
+            count - before.count,   small - before.small,         unsure - before.unsure};
+  }
 };
 
 // Each timestamp is checked against the packet's sequence number and its arrival. Where the timestamps step
 // and the other two do not, the step is bridged: it is taken off all that follow, so the content keeps its
-// place. Ticks count from the stream's first timestamp, less the steps.
+// place. Ticks count from the stream's first timestamp, less the steps. What is too small to move
+// content in the buffer, up to kSmallJump of sound or half a frame, goes to the ClockFit.
 class StepBridge {
  public:
   explicit StepBridge(const Flow& flow);
@@ -70,19 +81,10 @@ class StepBridge {
   bool bridge(const Piece& piece);
   bool follow(Piece& piece);
   bool follows_odd_size(const Piece& piece) const;
-  bool is_rounding(const Piece& piece) const;  // its jump, so nothing is missing before it
-  bool is_noisy() const;
-  void note_placed() { noise_.note_placed(); }
-  void confirm_step() {  // its sound has made the last one too
-    overruled_.reset();
-    creep_.confirm_step();
-  }
 
   // Its reports will show a step of its timestamps. So a jump that arrival cannot measure is believed until
   // then.
   void set_reported(bool reported) { reported_ = reported; }
-  void settle_jump() { believed_ = 0; }  // it has been moved, by them or with its picture
-  void inherit_noise(const pb::InputHandOver& old) { noise_.inherit(old); }
   BelievedJumps& believed_jumps() { return believed_jumps_; }
   const BelievedJumps& believed_jumps() const { return believed_jumps_; }
 
@@ -97,8 +99,15 @@ class StepBridge {
   std::uint32_t first_timestamp() const { return first_timestamp_; }
   std::int64_t last_ticks() const { return last_ticks_; }
   std::int64_t phase_ticks() const { return phase_ticks_; }
-  Phase phase() const;
-  std::int64_t bridged() const { return bridged_; }  // all its steps together
+  Nanos phase_at(Nanos count) const { return fit_.phase_at(count) - residue_; }
+  Nanos residue() const { return residue_; }  // what has been taken off beyond whole ticks
+  Nanos bridged() const { return time_of(bridged_) + residue_; }
+  Steps steps() const;
+  const ClockFit& clock() const { return fit_; }
+  void play(Nanos from, Nanos until) { fit_.play(from, until); }
+
+  // Its timestamps do not yet place it to a sample: they are noisy, or too few.
+  bool is_vague() const { return is_noisy_ || fitted_ < unproven_until_; }
   const std::optional<Step>& last_step() const { return last_step_; }
 
   // That step may yet be undone, and nothing plays. Senders often drop a picture, so those after one are
@@ -126,17 +135,25 @@ class StepBridge {
     PlantTime last_of_second_field = PlantTime::max();  // by its frame's timestamp
     Nanos skew = Nanos::max();
     PlantTime latest = PlantTime::min();  // and the greatest
+    bool is_calm = true;                  // no break of its clock has ended in it
 
     Nanos scatter() const { return latest < any_packet ? 0ns : latest - any_packet; }
   };
 
-  // Frames in a row that have kept one phase, other than the stream's.
-  struct Drifted {
-    std::int64_t ticks = 0;  // of the latest
-    std::int64_t phase = 0;
-    int frames = 0;
-    Nanos earliness{0};      // at best
-    PlantTime usual_origin;  // before they began
+  // The origins that would make its packets punctual by their count, before a break of its clock and in it.
+  struct Floors {
+    PlantTime usual;
+    PlantTime any_packet;
+    Nanos unsteady{0};  // the usual one
+    PlantTime since = PlantTime::max();
+    bool unproven = false;  // its timestamps were
+
+    // How far they are from showing either that the content has moved by that step, or that it has not.
+    Nanos blur(Nanos step) const {
+      return since == PlantTime::max()
+                 ? abs(step)
+                 : std::max(std::min(abs(since - usual), abs(since - usual - step)), unsteady / 2);
+    }
   };
 
   // A step back that was counted across a gap may be a skip of the numbers, with a packet that came late.
@@ -146,18 +163,18 @@ class StepBridge {
     PlantTime usual_origin;  // before the gap
     std::int64_t pause = 0;  // in ticks, if it is one
     std::int64_t from = 0;
+    Nanos lasts = kTrial;
   };
 
-  // A path can change by as much as a tiny step, so arrival must go on bearing out one that was taken off.
-  struct Overruled {
+  // A path can change by as much as a small step, so arrival must go on bearing one out.
+  struct Verdict {
     PlantTime at;
-    PlantTime usual_origin;  // before it
-    std::int64_t ticks = 0;
+    PlantTime usual_origin;
+    Nanos size{0};
   };
 
   bool believes(std::int64_t jump, Nanos scatter) const;
   Nanos usual_scatter() const;
-  bool wobbles(const Piece& piece, std::int64_t jump) const;
   bool runs_on(const Piece& piece) const;
   bool is_part_of_a_packet(const Piece& piece, std::int64_t jump) const;
   bool try_step(Piece& piece);
@@ -165,13 +182,11 @@ class StepBridge {
   void locate(Piece& piece) const;
   void count_across_gap(Piece& piece) const;
   void find_creep(Piece& sound) const;
-  std::int64_t advance_of(const Piece& sound) const;
-  bool follow_phase(Piece& piece);
-  void follow_creep(Piece& piece);
-  bool has_whole_periods() const;
-  bool put_back(PlantTime now);
+  bool follow_clock(Piece& piece);
+  bool judge_step(Piece& piece, Nanos size);
+  bool follow_frames(Piece& piece);
+  void believe(Nanos jump);
   void take_off(std::int64_t step);
-  void note_small_step(PlantTime now, std::int64_t step);
   bool framed() const { return flow_->format.essence != Essence::audio; }
   bool locked() const { return flow_->locked_within.has_value(); }
   Nanos frame() const { return frame_time(*flow_); }
@@ -186,22 +201,29 @@ class StepBridge {
   std::uint32_t first_timestamp_ = 0;
   std::int64_t last_ticks_ = 0;
   std::int64_t phase_ticks_ = 0;
-  std::int64_t crept_ = 0;  // so much of a picture's phase came gradually
   std::int64_t bridged_ = 0;
   std::int64_t last_bridged_ = 0;
   std::optional<Step> last_step_;
   std::optional<std::int64_t> withheld_;
   std::optional<std::int64_t> misfiled_;
   std::optional<Trial> trial_;  // of the last step
-  Drifted drifted_;
-  Creep creep_;
-  SoundCreep sound_creep_;
-  SoundNoise noise_;
-  std::optional<Overruled> overruled_;
+  Steps steps_;                 // in which `jumped` is only what was believed
+  Nanos last_believed_{0};
+
+  ClockFit fit_;
+  Nanos fitted_{0};  // the last count that it was given
+  Nanos residue_{0};
+  std::int64_t first_error_ = 0;  // of a locked picture that is on the grid but for rounding
+  Nanos unproven_until_{0};
+  bool is_noisy_ = false;
+  int frames_off_ = 0;  // in a row, far from `phase_ticks_`
+  std::optional<Floors> floors_;
+  std::optional<Verdict> verdict_;
 
   Window window_;
   PlantTime arrival_origin_;
-  std::optional<PlantTime> usual_origin_;  // by the beginnings of frames alone
+  std::optional<PlantTime> usual_origin_;                 // by the beginnings of frames alone
+  std::array<std::optional<PlantTime>, 3> calm_origins_;  // that, in the last windows with no break
   Nanos spread_{0};
   Nanos skew_{0};
   // Of arrivals, in the last windows. One hiccup can reach two.
@@ -209,8 +231,6 @@ class StepBridge {
   BelievedJumps::Origins origins_{};
   BelievedJumps believed_jumps_;
   bool reported_ = false;
-  std::int64_t believed_ = 0;  // the last jump, while it may yet prove to be a wobble
-  std::int64_t believed_from_ = 0;
 };
 
 }  // namespace fabric::edge

@@ -14,15 +14,12 @@ inline constexpr Nanos kFarJump = 1s;
 // Senders that play from a file round their timestamps to this.
 inline constexpr Nanos kRounding = 1ms;
 
-// Any other sender's pictures keep to their phase by this, in ticks of 90 kHz, which is about a sample.
+// Any other sender's pictures keep to their period by this, in ticks of 90 kHz, which is about a sample.
 inline constexpr std::int64_t kExactTicks = 2;
 inline constexpr int kSureOfPhase = 3;  // frames
 
 inline constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
 inline constexpr Nanos kOneTick{kNanosPerSecond / kVideoClockRate};
-
-// The least step of sound, rounded up.
-inline constexpr Nanos kTwoSamples = 43us;
 
 // Arrival tells a smaller jump from a pause only over many packets, and never beyond doubt.
 inline constexpr Nanos kSmallJump = 2ms;

@@ -131,6 +131,12 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
       return {
           "loses packets before it reaches the node",
           "mend the network from its sender; if the node counts socket_overflows, raise net.core.rmem_max"};
+    case InputFault::vague:
+      return {
+          "is muted beside its picture, since the timestamps of one are too uneven or too new to place it to "
+          "a sample",
+          "it plays by itself once they have shown enough; or have its sender send RTCP, or set "
+          "sync_by_arrival = true in the plant file"};
     case InputFault::jumped:
       return {
           "had a jump in its timestamps",

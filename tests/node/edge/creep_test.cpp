@@ -15,11 +15,7 @@ std::int64_t expect_in_step_and_no_black(Studio& studio, Nanos until) {
   return marked(frames);
 }
 
-std::int64_t samples_crept(int ppm, Nanos time) {
-  return scale_ceil((time * std::abs(ppm) / 1'000'000).count(), kSampleRate, kNanosPerSecond);
-}
-
-void expect_creeping_picture_to_mark(int frames_a_sample) {
+TEST(Creep, OfAPictureAloneMarksNothing) {
   for (const char* source : {"", kLocked, ", input_buffer = '40ms'", ", input_buffer = '800ms'"}) {
     for (const char* rate : {"25", "50"}) {
       for (const int ppm : {-100, -20, 3, 20, 100}) {
@@ -27,17 +23,10 @@ void expect_creeping_picture_to_mark(int frames_a_sample) {
         Studio studio(source, rate);
         send_creeping(studio, ppm, 14s, 16s);
         studio.play(1800ms);
-        EXPECT_LE(expect_in_step_and_no_black(studio, 16s), frames_a_sample * samples_crept(ppm, 12s));
+        EXPECT_EQ(expect_in_step_and_no_black(studio, 16s), 0);
       }
     }
   }
-}
-
-TEST(Creep, OfAPictureAloneMarksOneFrameOfSoundForEachSample) { expect_creeping_picture_to_mark(1); }
-
-TEST(Creep, KnownIssueOfAPictureAloneMarksNothing) {
-  const test::KnownIssue issue("expect_in_step_and_no_black(studio, 16s)");
-  expect_creeping_picture_to_mark(0);
 }
 
 TEST(Creep, OfAnySpeedPlaysNothingOutOfStepAndAllPlaysSoonAfterIt) {
@@ -97,16 +86,11 @@ TEST(Creep, IsFollowedThroughSlightNoise) {
     send_creeping(studio, ppm, 12s, 14s);
     add_noise(studio, 1, 30, 1);
     studio.play(2s);
-    std::int64_t lost = marked(studio.play(5s));
-    lost += expect_in_step_and_no_black(studio, 12s);
-    lost += marked(studio.play(14s));
-    EXPECT_EQ(lost, studio.count("edge_stream_slips"));
-    EXPECT_NEAR(lost, samples_crept(ppm, 10s), 2);
+    EXPECT_EQ(expect_in_step_and_no_black(studio, 14s), 0);
   }
 }
 
-TEST(Phase, KnownIssueALoneStrayTimestampMarksNothing) {
-  const test::KnownIssue issue("marked(");
+TEST(Phase, ALoneStrayTimestampMarksNothing) {
   Studio studio;
   studio.both({.until = 12s});
   add_noise(studio, 1, 100, 9);
@@ -125,9 +109,7 @@ TEST(Creep, CostsNoPictureThatASlowerLegFills) {
       studio.arrivals.insert({at, sent});
   }
   studio.play(1s);
-  const std::int64_t lost = expect_in_step_and_no_black(studio, 6s);
-  EXPECT_LE(lost, studio.count("edge_stream_slips"));
-  EXPECT_NEAR(studio.count("edge_stream_slips"), 19, 1);
+  EXPECT_EQ(expect_in_step_and_no_black(studio, 6s), 0);
 }
 
 // The camera's crystal times its sound too, and PTP stamps both, so its content needs no move at all.
@@ -189,8 +171,9 @@ TEST(Creep, OfPictureAndSoundTogetherLeavesThemWithinASampleAndMarksNothing) {
         const std::vector<Played> frames = studio.play(30s);
         EXPECT_LE(worst_error(frames, house), 1);
         EXPECT_EQ(marked(frames), 0);
-        EXPECT_EQ(wrapped_lead(frames.back().sound.value_or(0), frames.front().sound.value_or(0)),
-                  first_sample(frames.back().frame, house) - first_sample(frames.front().frame, house));
+        EXPECT_NEAR(wrapped_lead(frames.back().sound.value_or(0), frames.front().sound.value_or(0)),
+                    first_sample(frames.back().frame, house) - first_sample(frames.front().frame, house), 1);
+        EXPECT_FALSE(frames.back().resampled);
       }
     }
   }
@@ -204,8 +187,7 @@ TEST(Creep, OfPictureAndSoundThatBeginOnWholeSamplesIsInStepFromTheStart) {
   }
 }
 
-TEST(Creep, KnownIssueOfPictureAndSoundThatBeginBetweenSamplesIsInStepFromTheStart) {
-  const test::KnownIssue issue("worst_error(");
+TEST(Creep, OfPictureAndSoundThatBeginBetweenSamplesIsInStepFromTheStart) {
   Studio studio(kLocked);
   studio.both({.until = 2s, .ppm = 91, .late = 19'935ns});
   EXPECT_LE(worst_error(studio.play(2s), studio.plant.house_rate), 1);
@@ -254,7 +236,7 @@ TEST(Creep, OfSoundAloneIsFollowed) {
         const double behind = wrapped_lead(frame.sound.value_or(0), first) * 1e-6 * ppm;
         ASSERT_LE(frame.clean() ? std::abs(frame.sync_error() + std::floor(behind)) : 0, 1);
       }
-      EXPECT_LE(marked(frames), samples_crept(ppm, 18s));
+      EXPECT_EQ(marked(frames), 0);
     }
   }
 }
@@ -281,22 +263,19 @@ TEST(Creep, KeepsNoErrorAfterSmallSteps) {
   }
 }
 
-TEST(Creep, KnownIssueKeepsNoErrorAfterStepsOfASampleOrTwo) {
-  const test::KnownIssue issue("sync_error()");
+TEST(Creep, KeepsNoErrorAfterStepsOfASampleOrTwo) {
   for (const int ppm : {-50, 50}) {
     SCOPED_TRACE(ppm);
     Studio studio;
     for (int i = 0; i < 8; ++i)
       studio.both({.from = i * 3s, .until = (i + 1) * 3s, .clock = 30us * i, .delay = 3ms, .ppm = ppm});
     studio.play(3s);
-    expect_nothing_wrong(studio.play(24s));
+    expect_nothing_wrong(studio.play(23s));
+    EXPECT_EQ(expect_in_step_and_no_black(studio, 24s), 0);
   }
 }
 
-// Such a step turns the picture's phase round twice, which passes for noise. No step of it then bears out the
-// sound's.
-TEST(Creep, KnownIssuePlaysSoonAfterASmallStepAgainstIt) {
-  const test::KnownIssue issue("until the next reports");
+TEST(Creep, PlaysSoonAfterASmallStepAgainstIt) {
   Studio studio;
   const Stretch before{.until = 5600ms, .offset = kRandom, .delay = 3ms, .ppm = 20};
   Stretch after = before;
@@ -346,8 +325,7 @@ TEST(Creep, OfPictureAndSoundTogetherMarksNothingThroughSlightNoise) {
   }
 }
 
-TEST(Creep, KnownIssueIsFollowedThroughUnevenTimestamps) {
-  const test::KnownIssue issue("sync_error()");
+TEST(Creep, ThroughUnevenTimestampsPlaysNothingOutOfStep) {
   Studio studio;
   send_creeping(studio, 100, 6s, 6s);
   add_noise(studio, 1, 3, 9);
@@ -381,7 +359,7 @@ TEST(Creep, IsNotFoundInSoundThatWobbles) {
       SCOPED_TRACE(testing::Message() << every / 1ms << ' ' << seed);
       Studio studio;
       send_wobbling_sound(studio, 0, seed, every, 20us + seed * 6us);
-      studio.play(9s);
+      expect_nothing_wrong(studio.play(9800ms), 2);
       EXPECT_EQ(expect_in_step_and_no_black(studio, 10s), 0);
     }
   }
@@ -411,15 +389,13 @@ TEST(NoisySound, IsNotPlayedWhereItsFirstTimestampPutIt) {
   }
 }
 
-TEST(NoisySound, KnownIssuePlaysNothingOutOfStepBeforeItIsFound) {
-  const test::KnownIssue issue("sync_error()");
+TEST(NoisySound, PlaysNothingOutOfStepBeforeItIsFound) {
   Studio studio;
   send_wobbling_sound(studio, 0, 1, 700ms, 100us, 0s);
   expect_nothing_wrong(studio.play(3s));
 }
 
-TEST(NoisySound, KnownIssuePlaysOnceItIsSteady) {
-  const test::KnownIssue issue("marked(");
+TEST(NoisySound, PlaysOnceItIsSteady) {
   Studio studio;
   send_wobbling_sound(studio, 100, 1, 1ms, 50us);
   studio.play(9s);
@@ -459,7 +435,7 @@ TEST(Drawn, FreeRunningCamerasStayInStepThroughLossOutagesAndSteps) {
   }
 }
 
-void expect_delayed_sound_to_lose(Nanos most) {
+TEST(Creep, OfAPictureAloneLeavesDelayedSoundPlaying) {
   Studio studio;
   send_creeping(studio, 100, 6s, 6s);
   edge::AudioDelay delay(*studio.edges.input(1), studio.plant.flows[1].format);
@@ -472,16 +448,7 @@ void expect_delayed_sound_to_lose(Nanos most) {
     ASSERT_TRUE(time < kBegin + 3s ||
                 delay.cohort(time).is_in_step_with(studio.edges.input(0)->cohort(time)));
   }
-  EXPECT_LE(lost, most);
-}
-
-TEST(Creep, CostsDelayedSoundNoMoreThanAnyOther) {
-  expect_delayed_sound_to_lose(samples_crept(100, 3s) * 41ms);
-}
-
-TEST(Creep, KnownIssueOfAPictureAloneLeavesDelayedSoundPlaying) {
-  const test::KnownIssue issue("(lost) <= (most)");
-  expect_delayed_sound_to_lose(0ns);
+  EXPECT_EQ(lost, 0ns);
 }
 
 TEST(Phase, ThatMovesByLessThanRoundingIsFollowedWithNoBlack) {
@@ -499,7 +466,7 @@ TEST(Phase, ThatMovesByLessThanRoundingIsFollowedWithNoBlack) {
   }
 }
 
-TEST(Phase, OfTimestampsThatAreRoundedOrUnevenMarksNothing) {
+TEST(Phase, OfTimestampsThatAreRoundedOrUnevenMarksNothingIfThereAreReports) {
   for (const char* rate : {"24", "25", "29.97", "59.94"}) {
     for (const std::uint32_t jitter : {0, 2, 5, 10, 80}) {
       SCOPED_TRACE(testing::Message() << rate << ' ' << jitter);
@@ -513,8 +480,11 @@ TEST(Phase, OfTimestampsThatAreRoundedOrUnevenMarksNothing) {
         errors.try_emplace(stamp, jitter == 0 ? stamp % 90 : draws.next() % jitter);
         wire::put32(&sent.second[4], stamp - errors[stamp]);
       }
+      for (const Essence essence : {Essence::video, Essence::audio}) studio.report(essence, {}, 1s);
       studio.play(2s);
-      EXPECT_EQ(marked(studio.play(20s)), 0);
+      const std::vector<Played> frames = studio.play(20s);
+      expect_nothing_wrong(frames, 48);
+      EXPECT_EQ(marked(frames), 0);
     }
   }
 }

@@ -38,9 +38,11 @@ void expect_joins_to_keep_lip_sync(const char* source, bool may_wait) {
       send_picture_and_reports(studio);
       send_clip(studio, 0s, kJoin, 0ns, first);
       send_clip(studio, kJoin, 8s, gap, second);
+      studio.has_splices = abs(gap) < 1ms;
       studio.play(1s);
       const std::vector<Played> frames = studio.play(7s);
-      expect_nothing_wrong(frames);
+      expect_nothing_wrong(frames, studio.has_splices ? 7 : 1);
+      expect_nothing_wrong({frames.end() - 45, frames.end()});
       const int waited = first == second && gap > 1ms ? 16 : 79;
       EXPECT_LE(marked(frames), may_wait ? waited : 5);
       EXPECT_EQ(marked({frames.end() - 45, frames.end()}), 0);
@@ -71,7 +73,8 @@ TEST(Playlist, KeepsLipSyncThroughAClipOfUnderASecond) {
       send_clip(studio, 0s, join, 0ns, 21ms);
       send_clip(studio, join, join + 600ms, first, 21ms);
       send_clip(studio, join + 600ms, 8s, first + second, 21ms);
-      expect_nothing_wrong(studio.play(6700ms));
+      studio.has_splices = true;
+      expect_nothing_wrong(studio.play(6700ms), 2 * kSmallStep);
       const std::vector<Played> frames = studio.play(7800ms);
       expect_nothing_wrong(frames);
       EXPECT_EQ(marked(frames), 0);
@@ -135,10 +138,10 @@ TEST(Playlist, WhoseOverlapPassedForAStepIsPutRightByTheNextReports) {
   send_picture_and_reports(studio);
   studio.audio({.until = kJoin, .clock = 330s});
   studio.audio({.from = kJoin - 2500us, .until = 8s, .clock = 330s, .delay = 2500us, .renumbered = 3});
-  studio.play(5300ms);
-  const std::vector<Played> frames = studio.play(7s);
-  expect_nothing_wrong(frames);
-  EXPECT_EQ(marked(frames), 0);
+  const std::vector<Played> frames = studio.play(7900ms);
+  expect_nothing_wrong(frames, 3 * 48);
+  EXPECT_LT(std::abs(frames.back().sync_error()), 12);
+  EXPECT_EQ(marked({frames.end() - 60, frames.end()}), 0);
 }
 
 void send_step_of_both(Studio& studio, Nanos step, Nanos at) {
@@ -192,7 +195,7 @@ TEST(Playlist, IsNotFoundInABigStepAfterOneHiccup) {
       studio.play(1s);
       const std::vector<Played> frames = studio.play(6s);
       expect_nothing_wrong(frames);
-      EXPECT_LE(marked(frames), 2);
+      EXPECT_LE(marked(frames), step < 0ns ? 4 : 2);  // one back may be a clip that is catching up
     }
   }
 }
@@ -313,16 +316,14 @@ TEST(ClockSteps, InARunLeaveSoundInStep) {
   }
 }
 
-TEST(ClockSteps, KnownIssueInARunLeaveSoundThatReportsPlaceInStep) {
-  const test::KnownIssue issue("sync_error()");
+TEST(ClockSteps, InARunLeaveSoundThatReportsPlaceInStep) {
   Studio studio;
   send_settings(studio, run_of_steps(5, 875us, 120ms), 50ms);
   studio.play(2s);
   expect_nothing_wrong(studio.play(11s));
 }
 
-TEST(ClockSteps, KnownIssueInARunLeaveAFreeRunningCameraInStep) {
-  const test::KnownIssue issue("sync_error()");
+TEST(ClockSteps, InARunLeaveAFreeRunningCameraInStep) {
   Studio studio;
   for (int i = 0; i <= 12; ++i) {
     studio.both({.from = i == 0 ? 0ms : 3s + i * 400ms,
@@ -381,8 +382,7 @@ TEST(ClockSteps, ThatAPictureTakesForOnePhaseLeaveSoundInStep) {
   expect_in_step_though_the_path_changes(125us, 150ms, 63us, -63us);
 }
 
-TEST(ClockSteps, KnownIssueThatAPictureTakesForTwoPhasesLeaveSoundInStep) {
-  const test::KnownIssue issue("sync_error()");
+TEST(ClockSteps, ThatAPictureTakesForTwoPhasesLeaveSoundInStep) {
   Studio studio;
   studio.both({.until = 3s});
   studio.audio({.from = 3s, .until = 3500ms, .clock = 250us});
@@ -394,9 +394,9 @@ TEST(ClockSteps, KnownIssueThatAPictureTakesForTwoPhasesLeaveSoundInStep) {
 }
 
 // As from an MKV file: each coded frame's timestamp is rounded to a millisecond.
-void send_rounded_sound(Studio& studio, std::uint32_t more = 0, int values = 3) {
+void send_rounded_sound(Studio& studio, int values = 3) {
   for (Nanos at = 0s; at < 4s; at += 21ms) {
-    const auto offset = static_cast<std::uint32_t>(at / 21ms % values * 16 + at / 21ms * more);
+    const auto offset = static_cast<std::uint32_t>(at / 21ms % values * 16);
     studio.audio({.from = at, .until = at + 21ms, .offset = offset});
   }
 }
@@ -409,7 +409,7 @@ TEST(RoundedSound, PlaysWholeIfItIsAloneOrArrivalIsGoodEnough) {
   for (const auto& [alone, values] : {std::pair(true, 2), {true, 3}, {false, 2}, {false, 3}}) {
     Studio studio(alone ? "" : kByArrival);
     if (!alone) studio.video({});
-    send_rounded_sound(studio, 0, values);
+    send_rounded_sound(studio, values);
     studio.play(1s);
     const std::vector<Played> frames = studio.play(3s);
     expect_nothing_wrong(frames, 48);
@@ -417,21 +417,17 @@ TEST(RoundedSound, PlaysWholeIfItIsAloneOrArrivalIsGoodEnough) {
   }
 }
 
-TEST(RoundedSound, IsMarkedOnceItHasLostMoreThanRounding) {
-  Studio studio;
-  send_rounded_sound(studio, 4);
-  studio.play(1s);
-  EXPECT_EQ(silent(studio.play(3s)), 50);
-}
-
-TEST(RoundedSound, KnownIssuePlaysUnmarked) {
-  const test::KnownIssue issue("marked(frames)");
+// Its timestamps alone promise a sample, which they cannot keep.
+TEST(RoundedSound, PlaysBesideItsPictureOnceBothHaveReported) {
   Studio studio;
   studio.video({});
   send_rounded_sound(studio);
-  studio.play(2s);
-  const std::vector<Played> frames = studio.play(3s);
-  ASSERT_TRUE(frames.back().picture);
+  for (const Essence essence : {Essence::video, Essence::audio}) studio.report(essence, {}, 2050ms);
+  for (const Played& frame : studio.play(2s)) ASSERT_FALSE(frame.clean());
+  EXPECT_EQ(studio.trouble(1).fault, InputFault::vague);
+  studio.play(2200ms);
+  const std::vector<Played> frames = studio.play(4s);
+  expect_nothing_wrong(frames, 48);
   EXPECT_EQ(marked(frames), 0);
 }
 
@@ -459,7 +455,8 @@ TEST(Playlist, IsNotFoundInAStepBehindJitter) {
         if (sent.first == Studio::kAudio) last = std::max(last, at + Nanos(draws.next() % jitter.count()));
         studio.arrivals.emplace(sent.first == Studio::kAudio ? last : at, std::move(sent));
       }
-      expect_nothing_wrong(studio.play(5300ms));
+      expect_nothing_wrong(studio.play(5300ms), abs(step) < 1ms ? kSmallStep : 1);
+      expect_nothing_wrong(studio.play(6s), abs(step) < 1ms ? kSmallStep : 1);
       const std::vector<Played> frames = studio.play(7s);
       expect_nothing_wrong(frames);
       EXPECT_EQ(marked(frames), 0);

@@ -13,6 +13,9 @@ inline constexpr PlantTime kBegin{1'800'000'000s + 13ms};
 
 inline constexpr std::uint32_t kRandom = 0x1234'5678;  // an offset of timestamps
 
+inline constexpr int kSmallStep =
+    48;  // in samples: so much may put sound out, until it is judged or reported
+
 inline constexpr const char* kLocked = ", locked_within = '2us'";
 inline constexpr const char* kByArrival = ", sync_by_arrival = true";
 
@@ -62,6 +65,8 @@ struct Played {
   std::optional<std::uint32_t> sound;    // its first sample
   std::uint32_t next_sound = 0;          // the sample after its last
   bool assumed = false;
+  bool spliced = false;
+  bool resampled = false;  // so `sound` is only to the nearest sample
 
   bool clean() const { return picture && sound; }
   int sync_error() const { return wrapped_lead(sound.value_or(0), picture.value_or(0)); }
@@ -136,6 +141,7 @@ class Studio : public EdgeBench {
       Packet sound;
       const SampleNumber end = first_sample(next_ + 1, rate);
       bool whole = true;
+      const std::uint64_t resampled = edges.inputs().find(1)->resampled();
       for (SampleNumber first = first_sample(next_, rate); first < end; first = first + 48) {
         deliver(sample_time(first + 48) + lag);
         bytes.resize(4 * std::min<std::int64_t>(48, end - first));
@@ -147,6 +153,12 @@ class Studio : public EdgeBench {
       }
       if (!whole) continue;
       played.sound = wire::get32(sound.data());
+      played.resampled = edges.inputs().find(1)->resampled() != resampled;
+      played.spliced = has_splices;
+      if (played.resampled || has_splices) {
+        read_resampled(sound, played);
+        continue;
+      }
       played.next_sound = *played.sound + sound.size() / 4;
       EXPECT_TRUE(sound == words(sound.size() / 4, *played.sound, 1)) << "the sound jumps, unmarked";
     }
@@ -171,6 +183,7 @@ class Studio : public EdgeBench {
 
   InputTrouble trouble(FlowId flow) { return edges.inputs().trouble(now, flow); }
 
+  bool has_splices = false;  // its sound leaves out or repeats under a millisecond, which is closed up
   Format sent_format;
   std::int64_t packets_per_picture = 4;
   std::multimap<PlantTime, std::pair<EdgeSocket, Packet>> arrivals;
@@ -178,6 +191,23 @@ class Studio : public EdgeBench {
   PlantTime now;
 
  private:
+  // The count is a ramp, which a resampler keeps, except near where its low half wraps.
+  static void read_resampled(const Packet& sound, Played& played) {
+    const auto count = static_cast<std::uint32_t>(sound.size() / 4);
+    const auto first_by = [&](std::uint32_t from) {
+      std::vector<std::uint32_t> firsts;
+      for (std::uint32_t i = from; i < from + count / 3; ++i)
+        firsts.push_back(wire::get32(&sound[4UL * i]) - i);
+      std::ranges::sort(firsts);
+      return firsts[firsts.size() / 2];
+    };
+    played.sound = first_by(0);
+    played.next_sound = first_by(count - count / 3) + count;
+    EXPECT_LE(std::abs(wrapped_lead(played.next_sound - count, *played.sound)),
+              played.spliced ? 60 : 2 + count / 200)
+        << "the sound jumps, unmarked";
+  }
+
   static std::uint32_t stamp(const Stretch& stretch, Essence essence, PlantTime time) {
     return scale_floor(epoch_ns(stretch.truly(time) + stretch.clock), clock_rate(essence), kNanosPerSecond) +
            stretch.offset;
@@ -236,9 +266,16 @@ inline void send_second(Studio& studio, Stretch stretch, EdgeSocket second = kSe
 inline void expect_nothing_wrong(const std::vector<Played>& frames, int tolerance = 1) {
   for (std::size_t i = 0; i < frames.size(); ++i) {
     if (!frames[i].clean()) continue;
-    ASSERT_LE(std::abs(frames[i].sync_error()), tolerance) << "frame " << i << " of " << frames.size();
+    // A picture's sample is rounded down, and resampled sound's to the nearest.
+    const int rounding = frames[i].resampled && frames[i].sync_error() > 0 ? 1 : 0;
+    ASSERT_LE(std::abs(frames[i].sync_error()), tolerance + rounding)
+        << "frame " << i << " of " << frames.size();
     if (i == 0 || !frames[i - 1].clean()) continue;
-    ASSERT_EQ(frames[i].sound, frames[i - 1].next_sound) << "frame " << i;
+    const int jump = wrapped_lead(frames[i].sound.value_or(0), frames[i - 1].next_sound);
+    ASSERT_LE(std::abs(jump), frames[i].spliced                                ? 60
+                              : frames[i].resampled || frames[i - 1].resampled ? 2
+                                                                               : 0)
+        << "frame " << i;
   }
 }
 

@@ -83,7 +83,7 @@ TEST(LipSync, SurvivesAStepOfEitherOrBothStreamsTimestamps) {
       studio.play(1s);
       const std::vector<Played> around = studio.play(3s);
       expect_nothing_wrong(around);
-      EXPECT_GE(marked(around), 1);
+      EXPECT_GE(marked(around), which == 2 && step < 20ms ? 0 : 1);  // such pictures keep their frames
       EXPECT_GE(studio.count("edge_stream_jumps"), 1);
       expect_recovers(studio, 3s);
     }
