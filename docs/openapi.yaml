@@ -5,7 +5,7 @@ info:
   description: >
     Salvos and status of a live-production routing fabric. Every replica serves all of this. Routers and nodes
     serve /api/v1, /metrics, /healthz, /readyz, and GET of /api/v1/admin/plant and its lineage.
-    docs/api.md explains the meanings.
+    docs/api.md explains the meanings, and docs/regions.md the header Fabric-Region.
 paths:
   /api/v1:
     get:
@@ -57,6 +57,8 @@ paths:
     get:
       operationId: lookUpSalvo
       summary: What became of a salvo
+      parameters:
+        - {name: phases, in: query, schema: {type: boolean}, description: Add where its time went}
       responses:
         "200": {$ref: "#/components/responses/Salvo"}
         "404": {$ref: "#/components/responses/Salvo", description: Not on record}
@@ -966,6 +968,35 @@ components:
         warnings: {type: array, items: {type: string}, description: Sources that would newly be out of reach}
         unprotected: {type: integer, description: Destinations that would lose their second plane}
         settling: {const: true, description: The only objection is a cut that has yet to be reported}
+        phases:
+          description: >-
+            If asked for, of a recent salvo that named no frame. Times are milliseconds after it was asked,
+            and null where a node has told of none
+          type: object
+          additionalProperties: false
+          required: [stored_ms, frame_ms, nodes]
+          properties:
+            stored_ms: {type: number, description: When this replica applied its entry}
+            frame_ms: {type: [number, "null"]}
+            waited_for:
+              description: The last node to be ready, once all have reported or have had a second to
+              type: object
+              additionalProperties: false
+              required: [node, step]
+              properties: {node: {type: string}, step: {enum: [media, entry]}}
+            nodes:
+              description: In the order in which they were ready
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                required: [name, routes, hint_ms, media_ms, entry_ms]
+                properties:
+                  name: {type: string}
+                  routes: {type: integer}
+                  hint_ms: {type: [number, "null"]}
+                  media_ms: {type: [number, "null"]}
+                  entry_ms: {type: [number, "null"]}
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
         action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge, enrol, revoke]}
@@ -1185,6 +1216,8 @@ components:
       additionalProperties: false
       required: [name, rate, frame, time, confirmed, revision, sources, destinations]
       properties:
+        region: {type: string, description: "The one that answers, and that the counts are of"}
+        regions: {type: array, items: {type: string}}
         name: {type: string}
         rate:
           type: object
@@ -1214,6 +1247,7 @@ components:
         name: {type: string}
         label: {type: string}
         node: {type: string}
+        region: {type: string}
         site: {type: string}
         wanted: {$ref: "#/components/schemas/Levels"}
         active: {$ref: "#/components/schemas/Levels"}
@@ -1260,9 +1294,11 @@ components:
         name: {type: string}
         label: {type: string}
         node: {type: string}
+        region: {type: string}
         site: {type: string}
         levels: {type: array, items: {type: string}}
         status: {enum: [present, absent, unknown]}
+        reason: {type: string, description: Only while its region cannot be reached}
         number: {type: integer, description: "By which panels know it, from 1. Only in a plant with panels or tally"}
         tally: {enum: [red, green, amber], description: "From the mixer, while a lamp is lit. Amber is red and green together"}
         tally_remembered: {const: true, description: "The mixer has not repeated it since every replica restarted"}
@@ -1295,9 +1331,10 @@ components:
       properties:
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
+        region: {type: string}
         site: {type: string}
         status: {enum: [alive, stale, isolated]}
-        reason: {type: string, description: "Only if it is isolated: it reports, but can exchange no media with the rest"}
+        reason: {type: string, description: "Only if its region cannot be reached, or it is isolated: it reports, but can exchange no media with the rest"}
         leader: {type: boolean}
         version: {type: string, description: "Of the program, as the process last reported it"}
         drain: {enum: [draining, drained]}

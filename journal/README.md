@@ -32,6 +32,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Putting a foreign stream on the timeline](foreign-streams.md)
 - [Believing a foreign sender only as far as its stream bears it out](untrusted-senders.md)
 - [Merging legs before timing, and knowing a sender at a new address](merged-legs.md)
+- [One filter for each foreign stream's clock](foreign-clocks.md)
 - [Who sends to a port is recorded, and not guessed](senders-on-a-port.md)
 - [A level that may play unaligned](unaligned-levels.md)
 - [A foreign stream plays beside another level only on evidence](pairs-need-evidence.md)
@@ -89,6 +90,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The replicated log](log.md), with [`etcd-log`](../experiments/etcd-log), [`log-store`](../experiments/log-store)
 - [Old entries replay in a frozen copy](frozen-migration.md)
 - [Failing over within a few frames](failover.md)
+- [A frozen leader, clients that ask twice, and what counts as a flood](hedging.md)
 - [Control by the plant's links](control-by-the-links.md)
 - [Losing the leader, and a full host](trouble-stays-small.md)
 - [Changing which replicas vote](voters.md)
@@ -142,15 +144,18 @@ Each page records a design decision: the problem, the options with their figures
 - [Three trade-offs, built both ways](tradeoffs.md), with [`tradeoffs`](../experiments/tradeoffs)
 - [A plant that is too heavy for its host](overload.md)
 - [A full host](full-host.md), with [`full-host`](../experiments/full-host)
+- [Past capacity: shedding whole outputs](shedding-outputs.md)
 - [What the judge excused](judge-excuses.md)
 - [Busy hosts, slow machines and overload](weather.md), with [`weather`](../experiments/weather)
 - [Recording real machines, and replaying them](recorded-weather.md)
 - [Salvos between machines](salvos-between-machines.md), with [`starved-hosts`](../experiments/starved-hosts)
 - [Where the time goes](where-the-time-goes.md)
+- [A salvo's phases, in the product](phases.md)
 - [What a stall costs on real machines](late-is-not-lost.md)
 - [Going wide](wide.md)
 - [Beside the peers](peers.md), with [`bare-router`](../experiments/bare-router), [`receive-calls`](../experiments/receive-calls), [`send-calls`](../experiments/send-calls)
 - [Ten Larkspurs, and separate machines](scale.md), with [`mended-paths`](../experiments/mended-paths)
+- [Regions](regions.md)
 - [Scale, as measured on 0.3.0](scale-0.3.md)
 - [The first run of slots and testimony on real machines](across-machines.md)
 - [A surge at ten Larkspurs](surge.md), with [`denser-trees`](../experiments/denser-trees)

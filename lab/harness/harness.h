@@ -8,6 +8,8 @@
 
 namespace fabric::lab {
 
+class Company;
+
 enum class DiskChange : std::uint8_t {
   save,  // keeps a copy, for `old`
   old,
@@ -20,8 +22,11 @@ struct Usage {
   double cpu_seconds = 0;
   double peak_rss_mib = 0;
   double pss_mib = 0;  // now, with each shared page counted once
+  WorkDone work = {};  // only in a simulation
 
-  Usage since(const Usage& before) const { return {cpu_seconds - before.cpu_seconds, peak_rss_mib, pss_mib}; }
+  Usage since(const Usage& before) const {
+    return {cpu_seconds - before.cpu_seconds, peak_rss_mib, pss_mib, work.since(before.work)};
+  }
   Usage& operator+=(const Usage& other) {
     cpu_seconds += other.cpu_seconds;
     peak_rss_mib += other.peak_rss_mib;
@@ -132,7 +137,8 @@ struct RunningOptions {
 };
 
 // These attach the judge, which must finish before the harness is destroyed.
-std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge);
+std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge,
+                                        Company* company = nullptr);  // which a region needs
 std::unique_ptr<Harness> launch_plant(const Plant& plant, std::uint64_t seed, const RealOptions& options,
                                       Judge& judge);
 std::unique_ptr<Harness> join_plant(const Plant& plant, std::uint64_t seed, const RunningOptions& options,

@@ -11,6 +11,7 @@
 #include "base/wire/by_kernel.h"
 #include "control/control.pb.h"
 #include "lab/sim/costs.h"
+#include "lab/sim/federation.h"
 #include "lab/sim/simulation.h"
 
 namespace fabric::lab {
@@ -73,7 +74,10 @@ RunningRole SimulatedProcess::start_role(const Plant& plant, LocalTime now) {
                             .test_signal = true,
                             .hooks = world_.hooks_of(self_),
                             .round_trips = {file, write},
-                            .aired = {aired, note}};
+                            .aired = {aired, note},
+                            .other_regions = world_.federation != nullptr
+                                                 ? world_.federation->transport_of(world_, life_)
+                                                 : regions::Transport()};
   return world_.start_role()(plant, self_, *this, now, options);
 }
 
@@ -162,6 +166,7 @@ void SimulatedProcess::wake() {
 
 void SimulatedProcess::take_in(TrueTime now) {
   charge(cost::kWakeUp);
+  ++world_.counted().wake_ups;
   faults_.act_out(now, oscillator_, machine());
   const LocalTime local = oscillator_.read(now);
   const std::array inboxes{&quiet_, &live_, &waking_};
@@ -228,6 +233,8 @@ void SimulatedProcess::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   if (!on_air_) return;
   assert(datagrams.bytes.size() <= kMaxBatchBytes && count_of(datagrams) <= kMaxBatchDatagrams);
   charge((captures_ ? cost::kTrunkCaptured : cost::kTrunkSent).of(datagrams.bytes.size()));
+  ++world_.counted().trunk_sends;
+  world_.counted().trunk_bytes += datagrams.bytes.size();
   transmit(working_time(), port, lane, datagrams);
 }
 
@@ -261,10 +268,19 @@ void SimulatedProcess::receive_by_kernel(Arrival arrival) {
   receive(std::move(arrival), false);
 }
 
-void SimulatedProcess::transmit(TrueTime sent, PortId port, Lane lane, Datagrams datagrams) {
+std::pair<SimulatedProcess*, PortId> SimulatedProcess::far_end(PortId port) const {
   const Port& end = ports_[port];
+  if (world_.federation != nullptr && first_->processes[end.peer].remote)
+    return world_.federation->far_end(*first_, self_, end);
   SimulatedProcess* peer = world_.process(end.peer);
-  if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
+  return {peer != nullptr && end.peer_port < peer->ports_.size() ? peer : nullptr, end.peer_port};
+}
+
+void SimulatedProcess::transmit(TrueTime sent, PortId port, Lane lane, Datagrams datagrams) {
+  Port end = ports_[port];
+  SimulatedProcess* peer = nullptr;
+  std::tie(peer, end.peer_port) = far_end(port);
+  if (peer == nullptr) return;
   const bool urgent = lane == Lane::urgent;
   const Passage passage = peer->faults_.pass(end.peer_port, urgent ? Traffic::urgent : Traffic::live, sent,
                                              count_of(datagrams), datagrams.bytes.size());
@@ -276,7 +292,8 @@ void SimulatedProcess::transmit(TrueTime sent, PortId port, Lane lane, Datagrams
     const auto segment = static_cast<std::uint32_t>(run.segment);
     Arrival arrival{*at,     Arrival::Kind::trunk,           end.peer_port,
                     segment, {copy.get(), run.bytes.size()}, std::move(copy)};
-    if (urgent || !peer->kernel_) return peer->receive(std::move(arrival), urgent);
+    if (urgent || !peer->kernel_ || &peer->world_ != &world_)
+      return peer->receive(std::move(arrival), urgent);
     world_.at(*at, [&world = world_, to = end.peer, arrival] {
       if (SimulatedProcess* process = world.process(to)) process->receive_by_kernel(arrival);
     });
@@ -303,9 +320,10 @@ void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t toke
   if (!on_air_) return;
   charge(cost::kClock.each);
   if (token != 0) departures_.push_back({port, token, world_.now()});
-  const Port& end = ports_[port];
-  SimulatedProcess* peer = world_.process(end.peer);
-  if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
+  Port end = ports_[port];
+  SimulatedProcess* peer = nullptr;
+  std::tie(peer, end.peer_port) = far_end(port);
+  if (peer == nullptr) return;
   const Passage passage = peer->faults_.pass(end.peer_port, Traffic::clock, world_.now(), 1);
   if (passage.delivered == 0) return;
   const auto at = world_.network().datagram({self_, end.peer, world_.now(), passage.at, message.size()});
@@ -322,6 +340,8 @@ void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t toke
 void SimulatedProcess::send_control(ProcessId to, std::string message) {
   if (!on_air_) return;
   charge(cost::kControlSent.of(message.size()));
+  ++world_.counted().control_messages;
+  if (first_->processes[self_].role == Role::node) world_.counted().report_bytes += message.size();
   if (Detour* way = detour();
       way != nullptr && (faults_.finds_stall(to, world_.now()) || way->is_wanted_by(to)))
     way->carry(to, Delivery::reliable, message);

@@ -7,12 +7,15 @@
 #include "lab/sim/network.h"
 #include "lab/sim/process.h"
 #include "lab/sim/weather.h"
+#include "lab/sim/work_done.h"
 #include "registry/log/memory_storage.h"
 
 namespace fabric::lab {
 
 // Given nothing if the process is dead, or dies before it answers.
 using OnResponse = std::function<void(std::optional<web::Response>)>;
+
+class Federation;
 
 struct HandOvers {
   std::size_t done = 0;
@@ -29,6 +32,11 @@ class Simulation {
   TrueTime now() const { return now_; }
   void at(TrueTime time, std::function<void()> task);
   void run_until(TrueTime time);
+
+  // For a region, which its federation runs in step with the others.
+  Federation* federation = nullptr;
+  TrueTime next_event() const;
+  void skip_to(TrueTime time) { now_ = std::max(now_, time); }  // no later than that
 
   // Makes room for the processes that a later edition adds, which start with it. The others go on starting
   // with the edition that they first had, like hosts that keep nothing but their old file. It must outlive
@@ -61,6 +69,7 @@ class Simulation {
   void charge_for_work() { work_costs_time_ = true; }
   bool work_costs_time() const { return work_costs_time_; }
   Nanos work_done() const { return work_done_; }
+  WorkDone& counted() { return counted_; }
 
   std::function<void(ProcessId node, Bytes ring)> on_ring;  // when it is first mapped
   std::function<void(DestinationId, Bytes ring)> on_added_ring;
@@ -132,6 +141,7 @@ class Simulation {
   bool forwards_in_kernels_ = false;
   bool work_costs_time_ = false;
   Nanos work_done_{0};
+  WorkDone counted_;
   std::uint64_t requests_ = 0;
   std::vector<Fault> faults_;
   std::vector<TrueTime> wake_ups_;

@@ -135,6 +135,11 @@ struct Process {
   std::uint16_t first_port = 0;  // if the file states it: see runtime/layout.h
   std::uint8_t ring_layout = 1;  // of a node: see media/ring_layout.h
   bool dials = false;            // its host reaches the rest of the plant only by links that it dials
+
+  // In a plant with regions: see region.h.
+  bool remote = false;  // it is another region's, and reports to no replica here
+  std::uint16_t region = 0;
+  ProcessId id_at_home = 0;
 };
 
 // Its source is in Plant::flow_sources, so that the flows of many sources can share one row.
@@ -228,8 +233,11 @@ struct Destination {
   Nanos tolerance{0};  // if stated, its essences may be this far apart, and not just one sample
   std::uint32_t unaligned_levels =
       0;  // a bit for each that plays whatever its clock, as far-off commentary may
+  std::uint8_t priority = kUsualPriority;  // the lowest are shed first, when a host cannot play them all
 
   static constexpr Nanos kAutoOffset{-1};
+  static constexpr std::uint8_t kUsualPriority = 3;
+  static constexpr std::uint8_t kHighestPriority = 5;
 
   OutputTimes times() const { return {rate, link_offset, offset_changes}; }
   bool is_unaligned(std::size_t level) const { return (unaligned_levels >> level & 1U) != 0; }
@@ -262,6 +270,7 @@ struct GatewayPlace {
 };
 
 struct PanelSpec;
+struct Region;
 
 struct Plant {
   std::string name;
@@ -276,6 +285,7 @@ struct Plant {
   Nanos tick = 1ms;                                  // the length of a slot: see timetable.h
   std::shared_ptr<const PanelSpec> panels;           // null in a plant with neither panels nor tally
   std::vector<GatewayPlace> gateways;
+  std::shared_ptr<const Region> region;  // null in a plant that names none
 
   std::vector<Process> processes;
   std::vector<ProcessId> replicas;
@@ -310,10 +320,13 @@ inline std::shared_ptr<Plant> copy_of(const Plant& plant) {
   return copy;
 }
 
-// The ids of a table's rows that are not removed.
+// The ids of a table's rows that are not removed, nor another region's processes.
 std::vector<std::uint32_t> present(const auto& table) {
   std::vector<std::uint32_t> ids;
   for (std::uint32_t id = 0; id < table.size(); ++id) {
+    if constexpr (requires { table[id].remote; }) {
+      if (table[id].remote) continue;
+    }
     if (!table[id].removed) ids.push_back(id);
   }
   return ids;

@@ -10,12 +10,14 @@
 #include "app/cli/exit.h"
 #include "app/cli/files.h"
 #include "app/cli/print.h"
+#include "control/hedging.h"
 #include "control/salvo.h"
 #include "host/runtime/true_clock.h"
 #include "host/security/credentials.h"
 #include "plant/units.h"
 #include "web/api/field.h"
 #include "web/api/json_text.h"
+#include "web/regions/envoy.h"
 
 namespace fabric::cli {
 namespace {
@@ -28,8 +30,8 @@ constexpr milliseconds kFirstPatience{1'000};
 constexpr milliseconds kLastPatience{4'000};
 constexpr milliseconds kPause{50};
 
-// By then the other replicas are replacing a leader that has frozen. Asking too soon costs only a request.
-constexpr milliseconds kHurriedPatience{60};
+// For a look-up or cancel, of which a replica says nothing meanwhile. Asking too soon costs only a request.
+constexpr milliseconds kSeekingPatience{60};
 
 // A read is cheap to repeat, but the list of a big plant takes a working replica this long.
 constexpr milliseconds kReadPatience{300};
@@ -133,6 +135,17 @@ std::vector<std::string> find_urls(const ClientOptions& options) {
 }
 
 // A token is never an argument, which every user of the machine could read.
+// Its replicas are then not all of one registry, so none may answer for its own region alone.
+bool lists_several_regions(const ClientOptions& options) {
+  const bool by_dir = options.urls.empty() && (!options.dir.empty() || std::getenv("FABRIC_URL") == nullptr);
+  const std::filesystem::path dir =
+      options.dir.empty() ? environment("FABRIC_DIR") : std::string(options.dir);
+  if (!by_dir || !exists(dir / "plant.json")) return false;
+  boost::json::error_code error;
+  return boost::json::parse(read_file(dir / "plant.json"), error)
+             .find_pointer("/processes/0/region", error) != nullptr;
+}
+
 http::Access find_access(const ClientOptions& options) {
   return {
       .authority_file = options.authority_file.empty() ? environment("FABRIC_CA") : options.authority_file,
@@ -153,6 +166,7 @@ boost::json::value unless_error(boost::json::value body, int status, Exit if_abs
 
 Replicas::Replicas(const ClientOptions& options)
     : given_(find_urls(options)),
+      every_region_(lists_several_regions(options)),
       timeout_(static_cast<std::int64_t>(options.timeout_s * 1000)),
       started_(options.started) {
   const http::Access access = find_access(options);
@@ -174,6 +188,7 @@ bool Replicas::have_changed(const ClientOptions& options) const try {
 Replicas::Awaited Replicas::begin(std::size_t replica, web::Request request, milliseconds timeout,
                                   http::OnBody on_body) {
   if (const std::string user = environment("USER"); !user.empty()) request.headers["from"] = user;
+  if (every_region_) request.headers[regions::kRegionHeader] = regions::kEveryRegion;
   auto awaited = std::make_shared<Awaited::element_type>();
   const auto done = [awaited, &problem = replicas_[replica].problem](http::Result result) {
     if (result.response) learn_time_zone(result.response->headers["fabric-time-zone"]);
@@ -209,12 +224,16 @@ http::Result Replicas::attempt(web::Request request, milliseconds timeout) {
 
 // An id acts once, so an acceptance from either replica is the whole truth. Any other answer needs both.
 http::Result Replicas::attempt_two(const web::Request& request, milliseconds timeout, bool& in_doubt) {
-  const Awaited first = begin(current_, request, timeout);
-  const auto slow_at = Steady::now() + kHurriedPatience;
-  while (!*first && Steady::now() < slow_at) context_.run_one_until(slow_at);
-  if (*first || timeout <= kHurriedPatience) return finish(first);
+  const auto sent = Steady::now();
+  const auto slow_at = std::make_shared<Steady::time_point>(sent + hedging::kSilence);
+  web::Request followed = request;
+  followed.on_queued = [sent, slow_at] { *slow_at = sent + hedging::next_ask(Steady::now() - sent); };
+  const Awaited first = begin(current_, std::move(followed), timeout);
+  while (!*first && Steady::now() < *slow_at) context_.run_one_until(Steady::time_point(*slow_at));
+  const auto left = std::chrono::floor<milliseconds>(sent + timeout - Steady::now());
+  if (*first || left <= 0ms) return finish(first);
 
-  const Awaited second = begin((current_ + 1) % replicas_.size(), request, timeout - kHurriedPatience);
+  const Awaited second = begin((current_ + 1) % replicas_.size(), request, left);
   while (!is_acceptance(*first) && !is_acceptance(*second) && !(*first && *second)) context_.run_one();
   if (is_acceptance(*first)) return finish(first);
   if (is_acceptance(*second)) {
@@ -278,13 +297,13 @@ std::optional<web::Response> Replicas::ask_all(const web::Request& request, Stea
     if (asked.size() < replicas_.size() && now < deadline && (!waiting || now >= next_at)) {
       const milliseconds patience = std::min(std::chrono::ceil<milliseconds>(deadline - now), kLastPatience);
       asked.push_back(begin((current_ + asked.size()) % replicas_.size(), request, patience));
-      next_at = now + (asked.size() == 1 ? kHurriedPatience : kReadPatience);
+      next_at = now + (asked.size() == 1 ? kSeekingPatience : kReadPatience);
     } else if (!waiting) {
       in_doubt = request.method != "GET" &&
                  std::ranges::any_of(asked, [](const Awaited& each) { return may_act(**each); });
       return std::nullopt;
     }
-    context_.run_one_for(kHurriedPatience / 4);
+    context_.run_one_for(kSeekingPatience / 4);
   }
 }
 
@@ -315,7 +334,7 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
       if (boost::json::value answer = json_in(*result.response); has_outcome(answer))
         last = Answer{result.response->status, std::move(answer)};
     }
-    if (reached) std::this_thread::sleep_for(kPause);
+    if (reached) std::this_thread::sleep_for(std::min<Nanos>(hedging::rest_after(round), left()));
   }
   if (!last) throw Failure(in_doubt ? Exit::unknown : Exit::unreachable, problems());
   last->in_doubt = in_doubt;

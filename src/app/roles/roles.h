@@ -12,6 +12,7 @@
 #include "web/editions/editions.h"
 #include "web/http/client.h"
 #include "web/nmos_node/staged_file.h"
+#include "web/regions/envoy.h"
 
 namespace fabric {
 
@@ -43,6 +44,7 @@ struct RoleOptions {
   clock::RoundTripDisk round_trips;
   AiredDisk aired;                                                  // of a node
   std::function<void(api::Router&, const Plant&)> add_routes = {};  // to a replica's API, for each edition
+  regions::Transport other_regions = {};                            // of a replica, in a plant with regions
 };
 
 struct RunningRole {

@@ -33,6 +33,7 @@ struct LatestReport {
   std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
   std::shared_ptr<const std::vector<pb::GatewayReport>> gateways;  // null if there are none
   std::string version;
+  double cpu_share = 0;                // of its host
   std::vector<ProcessId> unanswering;  // replicas that it cannot reach, or cannot hear
 
   // From a replica, while one is drained: the replicas and nodes that have not answered it since that drain.
@@ -86,10 +87,11 @@ class Evidence {
   const TakeReports& takes() const { return takes_; }
 
   // Silence means something only while this replica was there to listen, and was not the one cut off.
+  // Another region's processes never report here.
   void note_deafness() { listening_since_ = clock_.now(); }
   Nanos listening_for() const { return clock_.now() - listening_since_; }
   bool silent_for(ProcessId process, Nanos time) const {
-    return age(process) > time && listening_for() > time;
+    return age(process) > time && listening_for() > time && !plant_.processes[process].remote;
   }
 
   const std::vector<LatestReport>& all() const { return testimony_; }

@@ -11,6 +11,10 @@
 #include "web/api/names.h"
 #include "web/api/router.h"
 
+namespace fabric::registry {
+struct SalvoPhases;
+}
+
 namespace fabric::api {
 
 // Throws BadRequest if the body has the wrong shape. A name that is unknown refuses only its own route.
@@ -38,6 +42,8 @@ bool read_query_flag(const Call& call, const std::string& key);
 // The query's "limit", from 1 to `most`. Throws BadRequest.
 std::size_t read_query_limit(const Call& call, std::size_t usual, std::size_t most);
 
+inline constexpr std::size_t kMaxWhoBytes = 64;  // of a From header
+
 // For the record: the client's address, and whose token it has, or else its token's rank and the name that it
 // gives in a From header.
 std::string who_asks(const web::Request& request);
@@ -63,7 +69,8 @@ JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t plac
 
 enum class SalvoVerb : std::uint8_t { submit, look_up, cancel };
 
-web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names);
+web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names,
+                          const registry::SalvoPhases* phases = nullptr);
 
 // Replies with what `write` makes of the result, or has a stale request read again.
 SalvoCallback reply_with(web::Reply reply, std::function<web::Response(const SalvoResult&)> write);

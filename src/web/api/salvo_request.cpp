@@ -23,7 +23,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::size_t kMaxWhoBytes = 64;
 constexpr int kMaxSuggestions = 8;  // each visits every name, while other requests wait
 constexpr std::int64_t kLastSecond = std::int64_t{1} << 33;  // in 2242: nanoseconds still fit 64 bits
 
@@ -339,6 +338,7 @@ SalvoRequest Asker::sign(SalvoRequest request) const {
 void read_sender(const web::Request& from, SalvoRequest& request) {
   request = Asker(from).sign(std::move(request));
   request.patience.age = from.age;
+  request.patience.on_queued = from.on_queued;
   request.patience.until = time_in_header(from, "Fabric-Deadline");
   if (const auto sent = time_in_header(from, "Fabric-Sent"))
     request.patience.senders_time = [sent, age = from.age] { return *sent + (age ? age() : 0ns); };
