@@ -1153,3 +1153,37 @@ Another model that wrote none of them read the changes up to 573b3422. It ran no
 | `scripts/soak` goes on after a failure; `Floods.KnownIssue` | The first is stricter. The second is a new test, which replaces none. |
 
 The changes to locks and to a restore's refusal act before an entry is proposed. A cut's time is a new field that old entries lack. So no stored log replays differently.
+
+## After d679f30e
+
+A model that wrote none of them read the changes up to 57e555e6. It ran nothing, so each count of seeds is its author's.
+
+### Looser, and kept
+
+| Change | Verdict |
+|---|---|
+| `saturated-host` runs 20 seeds, of which half must pass | It was changed after its one seed failed, with 13 late frames where 9 are allowed. 13 of the 20 pass, where 16 did; of 30, 9 fail before and after. The rest may lose 0.2%, which is 20 times the limit. It sees more seeds, but the lateness is **not fixed**, and could grow unseen. |
+| `Playlist`: joins, short clips and steps of under 1 ms; an overlap that passed for a step | Unmarked sound may be 7, 96, 48 and 144 samples out, where one was allowed. That is within the 3 ms that reports promise, but less exact than it was. The overlap ends within 12 samples, and the others within one. |
+| foreign sound's continuity | In a test with splices, every frame may jump by 60 samples and none is compared bit for bit, even far from a join. A resampled frame is read by a median, and may be one sample further out. P3's text has gained that sample too, so **the promise is wider**. |
+| uneven or rounded timestamps | `Phase`'s test now sends reports. Without them such a stream played, and is now muted. The known issue of rounded sound became a test that it is muted until reports come, and the test that it is marked once it drifts has gone. |
+| other mutes of foreign sound | A step back may mark 4 frames where it marked 2, wobbling sound is clean from 9.8 s and not 9, and `ThreeCameras` excuses 200 ms. A creeping pair may slide a sample, and only its last frame must be bit-exact. |
+| judge: shed frames are no lasting mute | It follows a documented feature, and they still count as unclean. But full CPUs anywhere excuse any output, in any order. Only `shed-in-order` and unit tests check the order. |
+| judge: a run across machines may be strained | It now accepts a flood's refusal there, as it did on one real host. |
+| `seed-905000000747` has seed 82 | A seed was picked again so that the open bug still shows. Of 160, 3 showed it before and 2 do now. |
+| drills' operators ask a second replica after about 25 ms, not 200 | The commands do so too, and no limit moved. It changes every drill's workload, so times of failover cannot be set beside older ones. |
+| `three-hubs-apart`, `plane-lost`, `salvo-past-the-cpus` | Each is new, and its draft was changed after it failed. The first draft is kept as `KnownIssue.region-rejoins`. The second, with 0.2% loss, failed P6 on 4 of 101 seeds and has no test. The third lost 8 frames, as `saturated-host` does. |
+
+### Following a documented feature, as strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `SharedPort`, `KilledNode` and nine suites of `right_stream.py` are replaced or gone | They had two ids on one port, which is now refused, or let the last sender play under the next id. The new ones check the samples, and demand silence there. The case of a kill before the record is on disk has no successor. |
+| `Creep` and `ClockSteps` | Stricter: those that allowed a marked frame for each sample allow none, and known issues are ordinary tests. |
+| judge: `unaligned` levels | Only a level that states it is exempt, and the frame must say so. Its samples must still be the right ones. |
+| judge: `direct_cut` | A new fault, which excuses takes for its first 600 ms only. |
+| judge: regions | Another region's processes are left to its own judge. Plants without regions are judged as before. |
+| judge: floods; an encrypted link's capacity | The first is stricter above 4,000 destinations. The second allows a refusal 1.8% sooner, which is the cipher's share, and takes that figure from the product. |
+| `Floods` | The known issue became an hour of match day with no refusal, on a plant of Larkspur's size. A small plant still refuses such a bunch. |
+| `kernel_forwarding` turns encryption off | No assertion changed, and a new case runs encrypted. |
+| the console's `Demo`, `Operations` and `Overrides` | As strict: the first no longer races with the lead, and the others follow the dialog's new list. |
+| CI's stages, labels and lanes | The same tests run in each build. |
