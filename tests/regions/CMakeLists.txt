@@ -1,6 +1,6 @@
 cmake_language(DEFER CALL give_lanes)
 fabric_test(regions fabric_sim fabric_roles fabric_runtime)
 
-add_test(NAME regions.EndToEnd COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/end_to_end.py)
+add_test(NAME regions.EndToEnd COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/regions_end_to_end.py)
 set_tests_properties(regions.EndToEnd PROPERTIES TIMEOUT 300
                      ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")

@@ -9,7 +9,7 @@ namespace {
 
 constexpr double kNoticed = 0.02;   // of the frames: one a second, on each output
 constexpr double kBrimFull = 0.88;  // of the CPUs, from where turns wait for each other
-constexpr Nanos kLull = 600ms;      // which ends a spell of pressure
+constexpr Nanos kRelief = 600ms;    // which ends a spell of pressure
 
 // A node under unbroken pressure sheds all that it has of one priority within this. So by then, nodes that
 // share its CPUs have none of that left, and it need not ask them.
@@ -21,7 +21,7 @@ constexpr Nanos kSweep = (kSteps + 1) * Triage::kPeriod;
 constexpr double kKeptOfClean = 0.75;
 
 constexpr Nanos kRelapse = 3s;  // after a return
-constexpr Nanos kLongestWait = 64s;
+constexpr Nanos kLongestAbsence = 64s;
 constexpr Nanos kForgiven = 10s;
 constexpr double kMarkStep = 0.06;
 constexpr double kLowestMark = 0.68;
@@ -48,7 +48,7 @@ int Triage::review(Nanos elapsed, const Reading& reading) {
   const double lost = std::min(std::exchange(lost_before_, reading.lost), reading.lost);
   if (!no_room || (lost < kNoticed && !makes_room))
     return no_room && reading.lost >= kNoticed ? 0 : to_return(reading);
-  if (age_ > pressed_at_ + kLull || returned_at_ > pressed_at_) begin_spell();
+  if (age_ > pressed_at_ + kRelief || returned_at_ > pressed_at_) begin_spell();
   pressed_at_ = age_;
   settled_share_.reset();
   return -to_shed(reading, lost);
@@ -59,7 +59,7 @@ void Triage::begin_spell() {
   pressed_from_ = age_;
   most_clean_ = 0;
   if (age_ > returned_at_ + kRelapse) return;
-  wait_ = std::min(2 * wait_, kLongestWait);
+  wait_ = std::min(2 * wait_, kLongestAbsence);
   mark_ = std::max(std::min(mark_ - kMarkStep, returned_to_), kLowestMark);
 }
 
