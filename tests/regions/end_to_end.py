@@ -8,6 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from browser import Browser
 from running_plant import FABRIC, RunningPlant, claim_ports, print_logs, wait_until
 
 COMPASS = Path(__file__).with_name("compass.toml")
@@ -48,6 +49,22 @@ class EndToEnd(unittest.TestCase):
             checked = subprocess.run([FABRIC, "check", twice.name], capture_output=True, text=True)
         self.assertIn('two regions have a destination called "mon1"', checked.stderr)
 
+    def test_the_console_raises_no_alarm_for_another_regions_processes(self) -> None:
+        plant = RunningRegions()
+        self.addCleanup(plant.stop)
+        plant.play()
+        browser = Browser(str(plant.dir))
+        self.addCleanup(browser.driver.quit)
+        os.kill(plant.processes["east-blue"]["pid"], signal.SIGKILL)
+        browser.driver.get(plant.url + "/#status")
+
+        def silent() -> str:
+            lines = browser.run("return document.body.innerText").splitlines()
+            title = "Process not answering"
+            return str(lines[lines.index(title) + 1]) if title in lines else ""
+
+        wait_until(lambda: silent() == "east-blue", "the dead router alone is said not to answer")
+
     def test_one_plant_that_outlives_a_region_and_a_restart(self) -> None:
         plant = RunningRegions()
         self.addCleanup(plant.stop)
@@ -69,6 +86,7 @@ class EndToEnd(unittest.TestCase):
         exported = plant.fabric("export", "--json", "--dir", str(plant.dir / "east")).stdout
         self.assertEqual(len(json.loads(exported)["routes"]), 6)
         self.assertIn("only be asked of one region", plant.fabric("history").stderr)
+        self.assertIn("only be asked of one region", plant.fabric("recover").stderr)
         self.assertIn("west-mon1", plant.fabric("history", "--dir", str(plant.dir / "west")).stdout)
 
         for each in plant.processes.values():
@@ -83,9 +101,27 @@ class EndToEnd(unittest.TestCase):
 
         plant.up.terminate()
         plant.up.wait()
+        self.expect_no_empty_start(plant)
         plant.play()
         plant.wait_for("east-mon1", video="west-cam2")
         plant.wait_for("west-mon1", video="north-cam3")
+
+        east, backup = ("--dir", str(plant.dir / "east")), str(plant.dir / "backup.json")
+        wait_until(lambda: plant.fabric("backup", backup, *east).returncode == 0, "a backup is made")
+        plays("east-mon1", "east-cam1")
+        wait_until(lambda: "west-cam2" in plant.fabric("restore", backup, *east).stdout, "it has a preview")
+        self.assertNotIn('"west-in", which is not heard', plant.fabric("restore", backup, *east).stdout)
+
+    def expect_no_empty_start(self, plant: RunningRegions) -> None:
+        def refusal(file: Path, folder: Path, *more: str) -> str:
+            options = ("--dir", str(folder), "--base-port", str(plant.base_port), "--for", "1")
+            return plant.fabric("up", str(file), *options, *more).stderr
+
+        self.assertIn("Give that as --dir", refusal(COMPASS, plant.dir, "--region", "east"))
+        self.assertIn("cannot yet be divided", refusal(COMPASS, plant.dir / "east"))
+        renamed = plant.dir / "renamed.toml"
+        renamed.write_text(COMPASS.read_text().replace("north", "south"))
+        self.assertIn(f"Rename it to {plant.dir / 'south'}", refusal(renamed, plant.dir))
 
 
 if __name__ == "__main__":

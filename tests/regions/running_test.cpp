@@ -6,6 +6,7 @@
 #include "lab/sim/federation.h"
 #include "mesh/station.h"
 #include "plant/timing.h"
+#include "tests/known_issue.h"
 #include "tests/regions/compass.h"
 
 namespace fabric::lab {
@@ -261,6 +262,106 @@ TEST_F(Running, WhatIsNotBuiltIsRefused) {
   EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/locks", "", {{"fabric-region", "west"}}}).status, 200);
   run(1s);
   expect_playing("east-reg1", "east-mon1", "east-cam1");
+}
+
+TEST_F(Running, AUserIsTheSameThroughAnyRegion) {
+  play();
+  for (const web::Headers& headers : {web::Headers{{"from", "ada"}}, web::Headers{}}) {
+    const auto post = [&](const char* via, const char* path, const char* body, bool for_west = false) {
+      web::Request request{"POST", path, body, headers};
+      request.peer = "10.0.0.9";
+      if (for_west) request.headers["fabric-region"] = "west";
+      const Answer answer = ask(via, request);
+      EXPECT_EQ(answer.status, 201) << answer.body;
+      run(1s);
+    };
+    post("east-reg1", "/api/v1/salvos",
+         R"({"routes": [{"destination": "west-mon1", "source": "west-cam2"}]})");
+    post("west-reg1", "/api/v1/undo", "{}");
+    expect_playing("west-reg1", "west-mon1", "west-cam1");
+    post("west-reg1", "/api/v1/locks", R"({"destinations": ["west-mon1"], "reason": "on air"})");
+    post("east-reg1", "/api/v1/unlock", R"({"destinations": ["west-mon1"]})", true);
+  }
+}
+
+TEST_F(Running, WhatIsAnotherRegionsIsNotCalledUnknown) {
+  play();
+  for (const web::Request& request : std::vector<web::Request>{
+           {"POST", "/api/v1/locks", R"({"destinations": ["east-mon1", "west-mon1"], "reason": "on air"})"},
+           {"POST", "/api/v1/unlock", R"({"destinations": ["west-mon1"]})"},
+           {"POST", "/api/v1/acknowledge", R"({"destinations": ["west-mon1"]})"},
+           {"PUT", "/api/v1/saved/a", R"({"routes": [{"destination": "west-mon1", "source": "west-cam2"}]})"},
+           {"GET", "/api/v1/as-run?destination=west-mon1"},
+           {"GET", "/api/v1/sources/west-cam1/audio-delay"},
+           {"PUT", "/api/v1/sources/west-cam1/audio-delay", R"({"delay": "20ms"})"}}) {
+    EXPECT_THAT(ask("east-reg1", request).text("/error"), HasSubstr(R"(is in the region "west")"))
+        << request.target;
+  }
+  EXPECT_TRUE(ask("east-reg1", {"GET", "/api/v1/locks"}).body.as_array().empty());
+  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/destinations/west-mon1/sdp"}).body,
+            ask("west-reg1", {"GET", "/api/v1/destinations/west-mon1/sdp"}).body);
+}
+
+TEST_F(Running, WhyBlamesTheTieLinesAndNotAnotherRegionsNode) {
+  play();
+  ASSERT_EQ(take("east-reg1", "east-mon1", "west-cam1").status, 201);
+  run(1s);
+  cut_off_east(20s);
+  run(3s);
+  const std::string why = serialize(ask("east-reg1", {"GET", "/api/v1/destinations/east-mon1/why"}).body);
+  EXPECT_THAT(why, HasSubstr("the red plane has no path"));
+  EXPECT_THAT(why, testing::Not(HasSubstr("does not report")));
+}
+
+TEST_F(Running, WhyDoesNotVouchForAnotherRegionsSource) {
+  play();
+  ASSERT_EQ(take("east-reg1", "east-mon1", "west-cam1").status, 201);
+  run(1s);
+  const auto [world, id] = find("west-in");
+  world->kill(id, false);
+  run(3s);
+  EXPECT_THAT(ask("east-reg1", {"GET", "/api/v1/destinations/east-mon1/why"}).text("/findings/0/cause"),
+              HasSubstr(R"(never sent: this region cannot see into "west")"));
+}
+
+TEST_F(Running, KnownIssueOneIdInTwoRegionsIsCancelledInOne) {
+  const test::KnownIssue issue("the cue still waits");
+  play();
+  const std::int64_t frame = take("east-reg1", "east-mon2", "east-cam3").body.at("frame").as_int64() + 100;
+  const auto cue = [&](const char* region) {
+    const std::string body = fmt::format(
+        R"({{"id": "cue", "frame": {0}, "routes": [{{"destination": "{1}-mon1", "source": "{1}-cam2"}}]}})",
+        frame, region);
+    return ask("east-reg1", {"POST", "/api/v1/salvos", body}).status;
+  };
+  ASSERT_EQ(cue("east"), 201);
+  if (cue("west") == 409) return;
+  ASSERT_EQ(ask("east-reg1", {"DELETE", "/api/v1/salvos/cue"}).status, 200);
+  EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/salvos/cue"}).text("/routes/0/state"), "cancelled")
+      << "the cue still waits";
+}
+
+TEST_F(Running, KnownIssueAFireThatIsResentToAnotherRegionIsDenied) {
+  const test::KnownIssue issue("it did fire");
+  play();
+  const char* routes = R"({"routes": [{"destination": "east-mon1", "source": "east-cam2"}]})";
+  ASSERT_EQ(ask("east-reg1", {"PUT", "/api/v1/saved/wall", routes}).status, 201);
+  const web::Request fire{"POST", "/api/v1/saved/wall/fire", R"({"id": "once"})"};
+  ASSERT_EQ(ask("east-reg1", fire).status, 201);
+  ask("west-reg1", fire);
+  EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/salvos/once"}).text("/outcome"), "accepted") << "it did fire";
+}
+
+TEST_F(Running, KnownIssueUndoPassesOverATakeInAnotherRegion) {
+  const test::KnownIssue issue("it undid an earlier take");
+  play();
+  ASSERT_EQ(take("east-reg1", "east-mon1", "east-cam2").status, 201);
+  ASSERT_EQ(take("east-reg1", "west-mon1", "west-cam2").status, 201);
+  run(1s);
+  ask("east-reg1", {"POST", "/api/v1/undo", "{}"});
+  run(1s);
+  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/destinations/east-mon1"}).text("/active/video"), "east-cam2")
+      << "it undid an earlier take";
 }
 
 TEST_F(Running, ADrainIsNotCalledSafeForOtherRegions) {

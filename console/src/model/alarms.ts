@@ -67,9 +67,9 @@ export function networkAlarms(plant: Plant, network: Network): Alarm[] {
   if (!network.surveyed) return [];
   if (network.outOfTouch)
     return [{ severity: "fault", title: "No recent word of processes, clocks or links", subjects: [] }];
-  plant.processes.forEach(({ name, dials }, id) => {
+  plant.processes.forEach(({ name, dials, remote }, id) => {
     const margin = network.margin(id);
-    if (margin === "unknown" && !dials) alarms.raise("fault", "Process not answering", name);
+    if (margin === "unknown" && !dials && !remote) alarms.raise("fault", "Process not answering", name);
     if (network.steppedLately(id)) alarms.raise("warning", "Oscillator stepped", name);
     if (network.vitals(id)?.host_unused) alarms.raise("warning", "Host clock not in use", name);
     if (margin === "gone") alarms.raise("fault", "Clock margin gone", name);

@@ -9,6 +9,7 @@ export interface Process {
   site: string;
   host_clock: boolean;
   dials?: boolean; // so no replica can ask it for its clock and links
+  remote?: boolean; // another region's, which is not asked either
   links: number[]; // by port
 }
 

@@ -46,7 +46,11 @@ Surveyed choose_replica(const ClientOptions& options) {
   std::vector<Cells> rows{{"REPLICA", "EPOCH", "LAST ENTRY", "LEADER", "AWAITS", "DISK"}};
   std::string problems;
   std::deque<Candidate> candidates;
-  for (const std::string& url : Replicas(options).urls()) candidates.push_back({url});
+  const Replicas listed(options);
+  // One region's quorum says nothing of another's, and their logs cannot be ranked.
+  if (listed.span_regions())
+    throw Failure(Exit::error, "this can only be asked of one region: give its folder as --dir");
+  for (const std::string& url : listed.urls()) candidates.push_back({url});
   std::set<std::string> asked;  // by name and by address
   for (; !candidates.empty(); candidates.pop_front()) {
     const auto& [url, name] = candidates.front();

@@ -52,6 +52,7 @@ class Replicas {
   boost::json::value ask_once(const std::string& method, const std::string& target, const std::string& body);
 
   std::vector<std::string> urls() const;
+  bool span_regions() const { return every_region_; }
   bool have_changed(const ClientOptions& options) const;  // `plant.json` lists others by now
 
   // Tries until time runs out, and prefers a replica that has a quorum. `confirmed` says whether it had.

@@ -18,6 +18,7 @@
 #include "host/security/durable_file.h"
 #include "host/store/store.h"
 #include "plant/change.h"
+#include "plant/region.h"
 #include "registry/core/lineage_reader.h"
 #include "registry/core/names_reader.h"
 #include "registry/log/bequest.h"
@@ -242,6 +243,7 @@ std::shared_ptr<Plant> edition_with_place(std::shared_ptr<Plant> plant, const Pl
 void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
                           const std::vector<ProcessId>& starting) {
   const fs::path& dir = options.dir;
+  check_no_folder_is_left(dir, dir, plant);
   const auto has_log = [&](const std::string& name) {
     return store::has_used_log(runtime::data_path(dir, name));
   };
@@ -271,6 +273,34 @@ void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
       "without",
       plant.processes[*empty].name, runtime::data_path(dir, *left.begin()).string(),
       runtime::data_path(dir, plant.processes[*empty].name).string(), runtime::data_path(dir, "").string()));
+}
+
+void check_no_folder_is_left(const fs::path& dir, const fs::path& home, const Plant& plant) {
+  std::error_code no_folder;
+  const auto holds_log = [&](const fs::path& folder) {
+    return std::any_of(fs::directory_iterator(runtime::data_path(folder, ""), no_folder),
+                       fs::directory_iterator(), store::has_used_log);
+  };
+  if (!plant.region || holds_log(home)) return;
+  const std::string& region = plant.region->name();
+  if (dir != home && holds_log(dir)) {
+    throw PlantError(fmt::format(
+        R"(the region "{}" would start empty, while {} holds routes. They cannot yet be divided among )"
+        "regions: export them, and give another --dir",
+        region, runtime::data_path(dir, "").string()));
+  }
+  for (const auto& entry : fs::directory_iterator(dir, no_folder)) {
+    const fs::path& folder = entry.path();
+    const std::string name = folder.filename();
+    const bool is_anothers =
+        name != region && std::ranges::count(plant.region->all, name, &RegionAddress::name) != 0;
+    if (is_anothers || !holds_log(folder) || kept_name(folder) != plant.name) continue;
+    throw PlantError(fmt::format(
+        R"(the region "{}" would start empty, while {} holds routes. {} to keep them, or move it out of {} )"
+        "to do without",
+        region, folder.string(), home == dir ? "Give that as --dir" : "Rename it to " + home.string(),
+        dir.string()));
+  }
 }
 
 void inherit_log(const fs::path& dir, const Plant& plant) {

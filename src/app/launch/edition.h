@@ -49,6 +49,11 @@ std::shared_ptr<Plant> edition_with_place(std::shared_ptr<Plant> plant, const Pl
 void check_no_log_is_left(const PlantOptions& options, const Plant& plant,
                           const std::vector<ProcessId>& starting);
 
+// A region's log is found by its folder, `home`. Throws if that has none, while `dir` or a folder in it has
+// one of this plant's that no other region would use.
+void check_no_folder_is_left(const std::filesystem::path& dir, const std::filesystem::path& home,
+                             const Plant& plant);
+
 // For a plant's only replica, before it opens its log. If that was written by several, and most of them lie
 // stopped in this folder, it carries on from the fullest of their logs.
 void inherit_log(const std::filesystem::path& dir, const Plant& plant);

@@ -7,6 +7,7 @@
 #include <boost/json.hpp>
 #include <iostream>
 
+#include "app/launch/edition.h"
 #include "app/launch/logging.h"
 #include "app/launch/occupants.h"
 #include "app/launch/signals.h"
@@ -30,7 +31,9 @@ std::vector<RegionUp> regions_here(const UpOptions& options) {
     const auto is_here = [&](ProcessId id) {
       return options.host.empty() || plant.processes[id].host == options.host;
     };
-    if (std::ranges::any_of(present(plant.processes), is_here)) regions.push_back({plant.region->name()});
+    if (std::ranges::none_of(present(plant.processes), is_here)) return;
+    check_no_folder_is_left(options.plant.dir, options.plant.dir / plant.region->name(), plant);
+    regions.push_back({plant.region->name()});
   });
   if (regions.empty())
     throw std::invalid_argument(fmt::format("no process of the plant has the host '{}'", options.host));

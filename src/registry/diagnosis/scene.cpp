@@ -4,6 +4,7 @@
 
 #include "plant/describe.h"
 #include "plant/readiness.h"
+#include "plant/region.h"
 #include "plant/timing.h"
 #include "registry/diagnosis/inputs.h"
 #include "registry/diagnosis/timing.h"
@@ -112,10 +113,12 @@ std::optional<Finding> Scene::break_in(FlowId flow, Plane plane) const {
 
 std::vector<Finding> Scene::obstacles(FlowId flow) const {
   const Flow& spec = plant_.flows[flow];
-  if (!heard(spec.node)) return {silent(spec.node)};
+  // Another region's node reports only there, so all that can be seen of it is the way from it.
+  const bool reports_here = !plant_.processes[spec.node].remote;
+  if (reports_here && !heard(spec.node)) return {silent(spec.node)};
   if (const InputTrouble trouble = input_trouble(flow); sent_[flow] == 0 && stops_playing(trouble.fault))
     return {explain_input(plant_, flow, trouble)};
-  if (sent_[flow] == 0) {
+  if (reports_here && sent_[flow] == 0) {
     return {{.hop = name(spec.node),
              .cause = fmt::format("source \"{}\" is absent: no signal comes into node \"{}\"",
                                   plant_.source_of(flow).name, name(spec.node)),
@@ -181,8 +184,13 @@ Finding Scene::losses(FlowId flow) const {
     for (const Port& port : path) way.insert(0, name(port.peer) + " > ");
     ways.push_back(fmt::format("{}: {}", name_of(plane), way));
   }
-  if (!ways.empty())
+  if (const ProcessId node = plant_.flows[flow].node; plant_.processes[node].remote) {
+    finding.cause +=
+        fmt::format(R"(, or never sent: this region cannot see into "{}")", region_of(plant_, node));
+    finding.remedy.insert(0, "see `fabric status --sources`; if the source is present, ");
+  } else if (!ways.empty()) {
     finding.cause += fmt::format(", though the source sends and a path is up ({})", fmt::join(ways, "; "));
+  }
   const std::optional<Finding> link = worst_link(flow);
   if (!link) return finding;
   return {.hop = link->hop, .cause = finding.cause + "; " + link->cause, .remedy = link->remedy};

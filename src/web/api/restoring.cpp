@@ -219,6 +219,7 @@ std::vector<std::int64_t> loads_of(const Plant& plant, std::span<const Route> ro
 std::string trouble_with(const Plant& plant, const StatusSnapshot& status, FlowId flow) {
   const std::string& source = plant.source_of(flow).name;
   const std::string& node = plant.processes[plant.flows[flow].node].name;
+  if (plant.processes[plant.flows[flow].node].remote) return {};  // only its own region hears it
   if (status.contents().drains->names.contains(node))
     return fmt::format("\"{}\" comes from \"{}\", which is drained", source, node);
   if (status.flow(flow) == Presence::unknown)

@@ -15,6 +15,7 @@ void write_process(JsonText& json, const Process& process) {
   json.open('{').key("name").text(process.name).key("role").plain(name_of(process.role));
   json.key("site").text(process.site).key("host_clock").flag(process.clock.host.has_value());
   if (process.dials) json.key("dials").flag(true);
+  if (process.remote) json.key("remote").flag(true);
   json.key("links").open('[');
   for (const Port& port : process.ports) json.number(port.link);
   json.close(']').close('}');

@@ -7,6 +7,7 @@
 
 #include "node/edge/audio_delay.h"
 #include "plant/describe.h"
+#include "plant/region.h"
 #include "plant/units.h"
 #include "web/api/json_text.h"
 #include "web/api/salvo_json.h"
@@ -140,6 +141,10 @@ class SettingsApi {
     const std::string& name = call.arguments.at("name");
     const auto found = names_.sources().find(name);
     if (!found) throw api::NotInPlant(fmt::format("there is no source \"{}\"", name), 404);
+    if (const ProcessId node = plant_.sources[*found].node; plant_.processes[node].remote) {
+      throw BadRequest(
+          fmt::format(R"("{}" is in the region "{}", so ask that)", name, region_of(plant_, node)), 404);
+    }
     return *found;
   }
 

@@ -1,5 +1,6 @@
 #include "web/regions/envoy.h"
 
+#include "control/intent.h"
 #include "web/api/salvo_json.h"
 
 namespace fabric::regions {
@@ -36,9 +37,8 @@ void Envoy::send(RegionNumber to, web::Request request, bool repeatable, Transpo
     if (const auto found = request.headers.find(name); found != request.headers.end())
       passed.headers.insert(*found);
   }
-  // The other region adds this replica's address, and has no more room for a name than this one.
-  const std::string who = api::who_asks(request);
-  passed.headers["from"] = who.size() <= api::kMaxWhoBytes ? who : request.headers["from"];
+  // Without the address, which the other region adds: locks and undo go by all that comes before it.
+  passed.headers["from"] = std::string(user_of(api::who_asks(request)));
   passed.headers[kRegionHeader] = region_->all[to].name;
   try_next(
       std::make_shared<Errand>(Errand{to, std::move(passed), repeatable, std::move(done), favourites_[to]}));

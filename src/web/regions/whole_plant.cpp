@@ -21,6 +21,9 @@ using api::Call;
 using Answers = std::vector<http::Result>;  // by region
 using Build = std::function<web::Response()>;
 
+constexpr const char* kAskOneRegion =
+    "this can only be asked of one region: give its folder as --dir, or its name as Fabric-Region";
+
 // As a replica answers a change for which it has no quorum, or whose fate it does not know.
 web::Response without_outcome(const boost::json::value& id, bool in_doubt, const std::string& reason) {
   api::JsonText json;
@@ -38,6 +41,22 @@ web::Response as_answered(web::Response response) {
            header.first != "retry-after";
   });
   return response;
+}
+
+// Those of its routes, or its list of them. A body that cannot be read is left for its region to refuse.
+std::vector<std::string> destinations_in(const web::Request& request) {
+  boost::json::error_code error;
+  const boost::json::value body = boost::json::parse(api::without_byte_order_mark(request.body), error);
+  std::vector<std::string> names;
+  for (const auto& [list, place] : {std::pair("/routes", "/destination"), std::pair("/destinations", "")}) {
+    const boost::json::value* items = body.find_pointer(list, error);
+    if (items == nullptr || !items->is_array()) continue;
+    for (const boost::json::value& item : items->get_array()) {
+      if (const auto* name = item.find_pointer(place, error); name != nullptr && name->is_string())
+        names.emplace_back(name->get_string());
+    }
+  }
+  return names;
 }
 
 class WholePlant : public std::enable_shared_from_this<WholePlant> {
@@ -91,19 +110,11 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
         });
   }
 
-  // A take belongs to its destination's region. A body that cannot be read is left for this one to refuse.
+  // A take belongs to its destination's region.
   void take(const Call& call, web::Reply reply) {
-    boost::json::error_code error;
-    const boost::json::value body =
-        boost::json::parse(api::without_byte_order_mark(call.request.body), error);
     std::set<RegionNumber> regions;
-    const auto note = [&](const boost::json::value* name) {
-      if (name == nullptr || !name->is_string()) return;
-      if (const auto region = directory_.region_of(std::string(name->get_string()))) regions.insert(*region);
-    };
-    if (const auto* routes = body.find_pointer("/routes", error); routes != nullptr && routes->is_array()) {
-      for (const boost::json::value& route : routes->get_array())
-        note(route.find_pointer("/destination", error));
+    for (const std::string& name : destinations_in(call.request)) {
+      if (const auto region = directory_.region_of(name)) regions.insert(*region);
     }
     if (regions.size() > 1) {
       throw BadRequest(fmt::format(
@@ -112,6 +123,19 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
           plant_.region->all[*regions.begin()].name, plant_.region->all[*regions.rbegin()].name));
     }
     pass_to(regions.empty() ? plant_.region->number : *regions.begin(), call.request, std::move(reply));
+  }
+
+  // This region would call another's destination unknown, and suggest one of its own in its place.
+  void only_here(const Call& call, web::Reply reply) {
+    std::vector<std::string> names = destinations_in(call.request);
+    if (const auto asked = call.find("destination")) names.push_back(*asked);
+    for (const std::string& name : names) {
+      if (const auto region = directory_.region_of(name); region && !is_own(*region)) {
+        throw BadRequest(fmt::format(R"("{}" is in the region "{}", and {})", name,
+                                     plant_.region->all[*region].name, kAskOneRegion));
+      }
+    }
+    answer_here(call.request, std::move(reply));
   }
 
   void by_destination(const Call& call, web::Reply reply) {
@@ -210,8 +234,20 @@ api::Router routes_of(const std::shared_ptr<WholePlant>& front) {
   add("GET", "/api/v1/destinations", &WholePlant::list<Listed::destinations>);
   add("GET", "/api/v1/destinations/{name}", &WholePlant::by_destination);
   add("GET", "/api/v1/destinations/{name}/why", &WholePlant::by_destination);
+  add("GET", "/api/v1/destinations/{name}/sdp", &WholePlant::by_destination);
+  add("GET", "/api/v1/destinations/{name}/sdp/{level}", &WholePlant::by_destination);
   add("GET", "/api/v1/sources", &WholePlant::list<Listed::sources>);
   add("GET", "/api/v1/nodes", &WholePlant::list<Listed::nodes>);
+  return router;
+}
+
+api::Router routes_for_one_region(const std::shared_ptr<WholePlant>& front) {
+  api::Router router;
+  const api::Action action = std::bind_front(&WholePlant::only_here, front);
+  for (const char* path : {"/api/v1/locks", "/api/v1/unlock", "/api/v1/acknowledge", "/api/v1/undo"})
+    router.add({"POST", path, {"*"}}, action);
+  router.add({"PUT", "/api/v1/saved/{name}", {"*"}}, action);
+  router.add({"GET", "/api/v1/as-run", {"*"}}, action);
   return router;
 }
 
@@ -219,7 +255,8 @@ api::Router routes_of(const std::shared_ptr<WholePlant>& front) {
 
 web::Handler for_whole_plant(const Plant& plant, Transport transport, web::Handler own) {
   const auto front = std::make_shared<WholePlant>(plant, std::move(transport), std::move(own));
-  const auto handle = [front, router = routes_of(front)](web::Request request, const web::Reply& reply) {
+  const auto handle = [front, router = routes_of(front), local = routes_for_one_region(front)](
+                          web::Request request, const web::Reply& reply) {
     const auto header = request.headers.find(kRegionHeader);
     const std::string region = header == request.headers.end() ? "" : header->second;
     try {
@@ -227,11 +264,11 @@ web::Handler for_whole_plant(const Plant& plant, Transport transport, web::Handl
       if (!region.empty() && region != kEveryRegion)
         return front->pass_to(front->number_of(region), std::move(request), reply);
       if (router.takes(request)) return router(std::move(request), reply);
+      if (region.empty() && local.takes(request)) return local(std::move(request), reply);
       // Its name, rate and time are every region's.
       if (region.empty() || request.target == "/api/v1/plant")
         return front->answer_here(std::move(request), reply);
-      throw BadRequest(
-          "this can only be asked of one region: give its folder as --dir, or its name as Fabric-Region");
+      throw BadRequest(kAskOneRegion);
     } catch (const BadRequest& error) {
       reply(web::Ready{http::error_response(error.status, error.what())});
     }
