@@ -1,0 +1,71 @@
+# Regions: what is left
+
+[Regions](regions.md) has the design and its terms. Built: each region's view, tie lines, one time, and one API and command line. A salvo across regions is only designed and modelled.
+
+Start with `plant/region.h`, `plant/read_ties.cpp`, `mesh/tie_lines.cpp` and `web/regions/whole_plant.cpp`. The cheap rigs are `Running` in `tests/regions` (three regions, 0.5 s a test),
+`fabric-lab drill three-hubs --simulate` (2 s) and `bench/regions.py`.
+
+## An independent check
+
+A model that wrote none of it ran `tests/regions/compass.toml` as 19 real processes on a busy machine. Nine clients sent takes, resends, cancels and look-ups to replicas of any region, at random.
+Meanwhile border routers, leaders and whole regions were killed or frozen, and one region's tie lines were cut. The record was compared with the rings, and with the lists from each region.
+
+Two runs, of 570 and 578 takes, each showed 335 cuts and about 425 lists. No accepted take was lost or cut twice, every cut was on its recorded frame with both levels, and no list left out a destination or said `live` untruly.
+Outputs of one source had the same picture in every region. The standing routes lost no frame to a border router's or a leader's loss, and those within a region none to another region's.
+
+It did not check alignment (P3) or the 1 s of P5, and the cut dropped datagrams only, so replicas could still pass requests on.
+Routes and a saved salvo outlasted a backup and restore, and restarts with a source added, the regions reordered or a link offset changed. Another region's backup was refused.
+
+The faults were all in what is asked of one region about another:
+
+| What was seen | Cause | Now |
+|---|---|---|
+| A user could not undo a take, or lift a lock, through another region | The address was passed on as part of the name, so `ada` became `ada at 127.0.0.1` | fixed |
+| A region started with nothing stored and no warning: after a rename, on the folder of an undivided plant, or with `--region` on the plant's folder | Its log is found by its folder | refused |
+| An imported source's audio delay read 0 when it was 20 ms, and a change was accepted and did nothing | It was kept in the importing region's log | refused |
+| `recover` on the plant's folder said that there was nothing to recover, while a region had no quorum | It ranked all regions' replicas together | refused |
+| `why` blamed a healthy node for a cut tie line, a restore warned that it was not heard, and the console had a standing alarm for it | Another region's processes never report here | fixed |
+| A lock of `west-mon4` in the east was told "did you mean `east-mon4`?" | Only takes looked for a name's region | refused, with the region |
+| Two regions accepted one id. A cancel stopped one, answered 200, and the other cut | The first region that has an id answers for it | open |
+| A fire that was resent to another region was `rejected`, there and in look-ups, though it had fired | A rejection is on record too, and hides the other region's acceptance | open |
+| An undo passed over the user's last take, which was another region's, and reversed an earlier one | "Last" is by one region's history | open |
+
+The open ones have tests (`Running.KnownIssue`). Asking every region at each look-up, cancel and undo would mend most of them, but a cut-off region's own would then wait for the others. An id needs a home, as in A1 below.
+
+## Work to do
+
+The three lists share few files. Each is in order of importance.
+
+### A. Salvos across regions, and one plant to operate
+
+1. Build [the five steps](regions.md#a-salvo-across-regions). They need a held entry, a vote with the soonest frame, a decision entry at home, and presumed abort. A held part must not fire at its bound (`FIRE_AT_BOUND` in the model).
+   Carry the messages by `Envoy`, or give replicas a channel between regions. Replace the refusal in `WholePlant::take`.
+2. Look up, cancel, undo and save such a salvo as one, and compare ids across regions.
+3. Give the lab a client whose salvos span regions, and check across the judges that they cut on one frame. `run_regions_drill` has all the reports, and `keep_to_region` stops forwarding today.
+   The target is two round trips and three frames. A cold far source makes it about 2.5, so have the source's region offer the flow.
+4. Route locks, acknowledgements and undo by destination, and audio delays by source. Join the locks, links, history, as-run log and events.
+5. List every region in the console, panels and NMOS. The console does not say which region it shows, and gives imported sources as "signal unknown". `Division` refuses tally and gateways.
+6. A silent region costs each list 1 s a replica, and `outline_of_region` parses the file again for it. Keep who is out of reach, and the outlines. Stale rows lack `label`.
+
+### B. Real machines, and changing a plant
+
+1. **Credentials are refused** (`starting_edition`, `run_credentials`), so regions run only on loopback. A tie line's keys must go by `process_number()` of both ends, not by LinkId, which is also why it cannot `dial` or `encrypt`.
+   Certificates must cover every region's addresses. `region_transport` and `Envoy::send` need TLS, and the caller's identity and address; users live in each region's log.
+2. `fabric apply`, which would also free link-offset changes and `"auto"`. `Numberer` must number remote rows and imports, so a region's own are no longer first: `TiedRegion::first_import`, `Region::lent`, `id_at_home`, `Ranking::number_of`, `TieLines` and `LinkStates::remote_count_` assume that they are.
+   Tie digests must accept a neighbour's previous list while it catches up. Make the edition's digest that of the view, so that adding a region touches only its neighbours.
+3. Divide an existing plant, keeping its routes, locks, saved salvos and as-run log. `files_in_base64` cannot read a file with regions, so `unpack` leaves black frames encoded.
+4. Let a region state its first port. Its block follows those before it in the file, and a border router's port follows its place in its region, so an insertion moves them. Two tie lines between the same two routers are refused.
+5. `up` gives a region no CPU placement, and `fabric restart` needs `DIR/REGION`.
+
+### C. What crosses a tie line, and size
+
+1. Translate the remote rows' link state and absent flows at the border, with a digest and briefing of their own. Today a take of a dead source is accepted and then fails, and a flow does not move to a second tie line.
+   The same channel should say which exports are joined, so that drains can be judged (`serves_other_regions`) and `Region::lent` can follow use.
+2. Translate testimony likewise, delete the void gate in `Clock::gate_in` and `are_confirmable`, and end [the mute on rejoining](bugs/two-clocks-and-regions.md).
+3. Draw regions, and partitions between them, in the seeded search, by `run_regions_drill`. It has never run on them.
+4. Transit through a third region, which needs a share of that one's links and tie lines. Without it, any-to-any needs a full mesh, and imports are static.
+5. Start CPU is 2 to 4 times one Larkspur's, against a target of 2. Let `up` write each region a digest of its neighbours, or skip far entries in `Division`. Measure control traffic.
+   Simulate `plants/ten-regions.toml` thinned, with stand-ins for a hundred: it has only been checked, and started one process at a time.
+   A root's beat must arrive within 400 ms plus six times the longest link, so long chains of regions need host clocks, or the tie delays added to `grown_ms`.
+6. A cold take of an imported source gets no head start beyond the border, which costs 95 to 120 ms at three hubs. `standby` of an imported source is dropped.
+7. Not traced: some such takes are 4.5 to 5.5 frames over the judge's floor (`three-hubs`, `regions-on-hosts`). They cost a whole tie round trip where the judge counts the flow as near.
