@@ -22,7 +22,12 @@ next guest's id, as `live`. What each spare had learnt was thrown away when it w
 - A sender on record plays under that id and no other. One that is not may play unless its host is another id's on that port, or this id has come from another host.
 
 The source port is left out of the record. With it in, a NAT's new mapping would be evidence of a new sender. The cost is that a device with a fixed
-SSRC and a new id stays marked until it is connected once with no id, which `fabric why` says.
+SSRC and a new id plays on that port only with no id, which `fabric why` says.
+
+A connection with no id first cleared the port's record, so that a renamed sender could then take its new id. But a guest that was connected by its SDP alone, and left
+sending, brings the same packets, and it aired as `live` under the next id. So "no id" is now recorded like an id, and nothing clears the record.
+
+A guest that starts early, on a port that awaits one who has never sent, brings the packets that the awaited one would. Marking it would mark every first sender, so only a `source_ip` keeps it out.
 
 A take can still bring back a resting spare whose port another id now has, without the refusal. The record then keeps the two apart.
 

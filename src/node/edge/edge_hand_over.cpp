@@ -300,7 +300,7 @@ std::optional<FlowId> Inputs::inherit(PlantTime now, const pb::HandOverState& ol
     foreign.source->inherit(now, *foreign.stream, input);
     if (!foreign.stream->inherit(now, input)) misplaced = input.flow();
     if (differs) foreign.followed = {};
-    if (foreign.sender_id != 0 && !foreign.stream->sender_check) record_senders(now, foreign);
+    record_senders(now, foreign);
     if (foreign.pairing) foreign.stream->set_cohort(now, Cohort::unpack(input.cohort()));
   }
   for (auto& [id, source] : sources_) source.name_cohorts(now);

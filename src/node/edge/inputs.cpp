@@ -145,14 +145,6 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   foreign.stream->leave();
   if (auto& check = foreign.stream->sender_check; check && !foreign.binding.empty()) check->start_again();
   open(foreign, foreign.stream->flow(), binding);
-  if (foreign.sender_id != 0) return;
-  for (const LegAddress& leg : binding) {
-    const auto is_there = [&](const auto& each) {
-      return each.first.port == leg.port.port && each.first.payload_type == leg.payload_type;
-    };
-    if (!is_multicast(leg.port.address) && std::erase_if(port_senders_, is_there) != 0)
-      has_new_stranger_ = true;
-  }
 }
 
 void Inputs::name_sender(FlowId flow, const std::string& id) {
@@ -415,7 +407,7 @@ bool Inputs::may_be_new_sender(EdgeSocket socket, const Listener& listener, cons
   const auto [first, end] = listeners_.equal_range(socket);
   return !is_bound && std::none_of(first, end, [&](const auto& each) {
     const Foreign& other = *each.second.foreign;
-    return other.sender_id != foreign.sender_id &&
+    return other.sender_id != 0 && other.sender_id != foreign.sender_id &&
            std::ranges::any_of(other.followed, [&](const Followed& theirs) {
              return theirs.sender && theirs.sender->port == sender.port &&
                     theirs.sender->payload_type == sender.payload_type && theirs.sender->host == sender.host;
@@ -424,8 +416,16 @@ bool Inputs::may_be_new_sender(EdgeSocket socket, const Listener& listener, cons
 }
 
 // A sender goes on record while it is still in the input buffer. One that a leg follows for less than that,
-// as a stray packet's, never airs.
+// as a stray packet's, never airs. One that plays with no id is recorded too, or it would pass for the next
+// id's, unless a spare that has an id follows it as well.
 void Inputs::record_senders(PlantTime now, Foreign& foreign) {
+  if (!foreign.stream->flow().spare || foreign.stream->sender_check) return;
+  const auto has_an_id = [&](const PortSender& sender) {
+    return std::ranges::any_of(flows_, [&](const auto& each) {
+      const auto is_it = [&](const Followed& theirs) { return theirs.sender == sender; };
+      return each.second.sender_id != 0 && std::ranges::any_of(each.second.followed, is_it);
+    });
+  };
   for (std::size_t leg = 0; leg < std::min(foreign.binding.size(), kMaxLegs); ++leg) {
     const Leg& heard = foreign.stream->leg(leg);
     const LegAddress& address = heard.address();
@@ -438,6 +438,7 @@ void Inputs::record_senders(PlantTime now, Foreign& foreign) {
         heard.last_heard() - followed.since < foreign.stream->flow().input_buffer / 2)
       continue;
     if (!port_senders_.contains(sender) && !is_multicast(address.port.address)) {
+      if (foreign.sender_id == 0 && has_an_id(sender)) continue;
       note_played(port_senders_, sender, foreign.sender_id);
       has_new_stranger_ = true;
     }
@@ -468,7 +469,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgeP
       const bool was_active = foreign->stream->active(arrived);
       const bool is_due = foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from);
       if (auto& check = foreign->stream->sender_check; check && check->take_news()) has_new_stranger_ = true;
-      if (foreign->sender_id != 0 && !foreign->stream->sender_check) record_senders(arrived, *foreign);
+      record_senders(arrived, *foreign);
       const bool is_back = !was_active && foreign->stream->active(arrived);  // and has lost its cohort
       if (is_back) cohorts_reviewed_ = {};
       if (is_due || is_back) review_cohorts(arrived, *foreign);

@@ -49,7 +49,7 @@ class Inputs {
   void recall(FlowId flow, Admissions admissions);
 
   // The id of a spare's sender, or nothing. With one, it hears neither the plant's own senders, nor what has
-  // played on its unicast port under another id. Binding a spare that has none clears that port's record.
+  // played on its unicast port under another id, or under none.
   void name_sender(FlowId flow, const std::string& id);
   const PortSenders& port_senders() const { return port_senders_; }  // a change counts as news of strangers
   void recall(PortSenders senders) { port_senders_ = std::move(senders); }

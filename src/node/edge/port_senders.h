@@ -19,7 +19,7 @@ struct PortSender {
 };
 
 struct PlayedAs {
-  std::uint64_t id = 0;      // the digest of a sender_id
+  std::uint64_t id = 0;      // the digest of a sender_id, or 0 for none
   std::uint64_t number = 0;  // higher for one that began later
 
   bool operator==(const PlayedAs&) const = default;

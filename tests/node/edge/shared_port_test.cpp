@@ -41,8 +41,8 @@ class SharedPort : public testing::Test {
     connected_.erase(spare);
   }
 
-  void begin(FlowId spare) {
-    connect(spare);
+  void begin(FlowId spare, bool named = true) {
+    connect(spare, named);
     resume(spare);
     ASSERT_EQ(run(1s)[spare], Senders{spare});
   }
@@ -127,20 +127,20 @@ class SharedPort : public testing::Test {
 // The first guest is left sending, and the receiver goes to the second.
 enum class Between : std::uint8_t { nothing, overlap, rest, crash, hand_over, new_source_port };
 
-class NextGuest : public SharedPort, public testing::WithParamInterface<std::tuple<Between, bool, int>> {};
+class NextGuest : public SharedPort, public testing::WithParamInterface<std::tuple<Between, bool, int, bool>> {};
 
 INSTANTIATE_TEST_SUITE_P(After, NextGuest,
                          testing::Combine(testing::Values(Between::nothing, Between::overlap, Between::rest,
                                                           Between::crash, Between::hand_over,
                                                           Between::new_source_port),
-                                          testing::Bool(), testing::Values(1, 2, 3)));
+                                          testing::Bool(), testing::Values(1, 2, 3), testing::Bool()));
 
 TEST_P(NextGuest, IsMarkedUntilItSendsAndNeverPlaysTheLast) {
-  const auto [between, one_host, legs] = GetParam();
+  const auto [between, one_host, legs, named] = GetParam();
   if (one_host) share_a_host(1);
   legs_ = std::min(legs, 2);
   is_one_port_ = legs == 3;
-  begin(0);
+  begin(0, named);
   if (between == Between::overlap) {
     connect(1);
     EXPECT_EQ(run(1s), (std::array{Senders{0}, Senders{}}));
@@ -160,7 +160,8 @@ TEST_P(NextGuest, IsMarkedUntilItSendsAndNeverPlaysTheLast) {
   EXPECT_EQ(run(2s)[1].count(0), 0) << "the last guest stands in";
   disconnect(1);
   resume(1);
-  connect(0);
+  if (!named) pause(1);  // with no id, it takes whatever comes
+  connect(0, named);
   EXPECT_EQ(run(1s)[0], Senders{0});
 }
 
@@ -205,14 +206,27 @@ TEST_F(SharedPort, ASenderKeepsItsIdOnANewHostWhileItsSsrcRunsOn) {
   EXPECT_EQ(run(1s)[0], Senders{0});
 }
 
-TEST_F(SharedPort, ARenamedSenderPlaysOnceItIsConnectedWithNoId) {
+TEST_F(SharedPort, ARenamedSenderPlaysWithNoIdAndUnderItsNewOneOnceItRestarts) {
   begin(0);
   disconnect(0);
   connect(1, false);
   EXPECT_EQ(run(1s)[1], Senders{0});
   disconnect(1);
   connect(1);
+  EXPECT_EQ(run(1s)[1], Senders{}) << "a guest that was left sending brings the same packets";
+  restart(0);
   EXPECT_EQ(run(1s)[1], Senders{0});
+}
+
+TEST_F(SharedPort, ASpareWithNoIdLeavesASenderToTheIdThatAwaitsIt) {
+  connect(0, false);
+  connect(1);
+  for (int start = 0; start < 2; ++start) {
+    restart(1);
+    resume(1);
+    run(1s);
+    EXPECT_EQ(run(1s), (std::array{Senders{1}, Senders{1}}));
+  }
 }
 
 // The same packets would come if the second guest had started.
