@@ -1,6 +1,7 @@
 #include "node/edge/lip_sync.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "node/edge/times.h"
@@ -24,6 +25,16 @@ constexpr Nanos kLeastSeenStep = 35us;
 
 Nanos unchecked(const ForeignStream& stream, const ForeignStream& leader) {
   return stream.steps().unchecked - leader.steps().unchecked;
+}
+
+// Coarse timestamps show a creep as a small step now and then, the way that the other stream creeps. Taking
+// each off would let the two part for good, which only a source that accepts arrival can afford.
+bool may_be_rounded_creep(const Steps& steps, const ForeignStream& stream, const ForeignStream& other) {
+  constexpr double kLeastCreep = 3e-6;
+  const double creep = other.clock().rate();
+  return !stream.flow().sync_by_arrival && steps.small > 0 &&
+         std::abs(creep) > std::max(kLeastCreep, 4 * std::abs(stream.clock().rate())) &&
+         (creep > 0 ? steps.taken_off > 0ns : steps.taken_off < 0ns);
 }
 
 }  // namespace
@@ -78,7 +89,8 @@ Nanos LipSync::share_steps(PlantTime now, const ForeignStream& stream, const For
     return unlike;
   }
   unsure_ = unsure_ || own.unsure + leaders.unsure > 0 || std::max(own.small, leaders.small) > 1 ||
-            stream.clock().is_noisy() || leader.clock().is_noisy();
+            stream.clock().is_noisy() || leader.clock().is_noisy() ||
+            may_be_rounded_creep(own, stream, leader) || may_be_rounded_creep(leaders, leader, stream);
   const Nanos calm = now - std::max(stream.disturbed(), leader.disturbed());
   if (!unsure_ && calm > kStepsTogether) settle_steps(now, stream, leader);
   return 0ns;

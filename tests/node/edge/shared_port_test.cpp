@@ -127,7 +127,8 @@ class SharedPort : public testing::Test {
 // The first guest is left sending, and the receiver goes to the second.
 enum class Between : std::uint8_t { nothing, overlap, rest, crash, hand_over, new_source_port };
 
-class NextGuest : public SharedPort, public testing::WithParamInterface<std::tuple<Between, bool, int, bool>> {};
+class NextGuest : public SharedPort,
+                  public testing::WithParamInterface<std::tuple<Between, bool, int, bool>> {};
 
 INSTANTIATE_TEST_SUITE_P(After, NextGuest,
                          testing::Combine(testing::Values(Between::nothing, Between::overlap, Between::rest,

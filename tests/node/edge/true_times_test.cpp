@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "tests/known_issue.h"
 #include "tests/node/edge/scripted_sender.h"
 
 namespace fabric::scripted {
@@ -24,6 +25,8 @@ struct Drawn {
   double sound_jitter = 0;
   double sound_error_lasts = 0;  // or each packet has its own
   bool rounded = false;          // to a millisecond, for each picture and each coded frame of sound
+  bool picture_rounded = false;  // or for pictures alone
+  double wander = 0;             // of the clock that stamps both, either way, once in 19 s
   double path_jitter = 300e-6;
 
   struct Event {
@@ -144,8 +147,8 @@ class Take : public Studio {
   // A sender with reports counts each stream by its own crystal, from anywhere.
   std::uint32_t stamp(Essence essence, double time, double error) const {
     const bool is_sound = essence == Essence::audio;
-    const double stepped =
-        error + until(time, is_sound ? &Drawn::Event::sound_step : &Drawn::Event::picture_step);
+    const double stepped = error + drawn_.wander * std::sin(time / 3) +
+                           until(time, is_sound ? &Drawn::Event::sound_step : &Drawn::Event::picture_step);
     if (drawn_.evidence == Evidence::epoch)
       return scale_floor(epoch_ns(at(time + stepped)) + 1, clock_rate(essence), kNanosPerSecond);
     const double own = time / (1 + (is_sound ? drawn_.sound_ppm : drawn_.picture_ppm) * 1e-6) + stepped;
@@ -179,8 +182,9 @@ class Take : public Studio {
     const wire::VideoPacker packer(sent_format, packets_per_picture);
     for (std::int64_t number = 0; picture_time(number) < drawn_.seconds; ++number) {
       const double time = picture_time(number);
+      const bool is_rounded = drawn_.rounded || drawn_.picture_rounded;
       const std::uint32_t timestamp =
-          stamp(Essence::video, time, drawn_.rounded ? rounding(time) : either_way(drawn_.picture_jitter));
+          stamp(Essence::video, time, is_rounded ? rounding(time) : either_way(drawn_.picture_jitter));
       const Packet picture = words(sent_format.max_frame_bytes() / 4, number, 0);
       for (std::int64_t part = 0; part < packets_per_picture; ++part) {
         Packet payload(wire::kMaxRtpBytes);
@@ -402,6 +406,26 @@ TEST(TrueTimes, ThroughOutages) {
     use_two_crystals(drawn, dice);
     for (const double at : {4, 10}) drawn.events.push_back({.at = at, .outage = dice.between(0.005, 2)});
   });
+}
+
+// Until they first step, such timestamps are those of a genlocked picture, whose sound has its own crystal.
+TEST(TrueTimes, OfACameraWithNoGenlockPartNoFurtherThanItsPicturesAreRounded) {
+  for (const double ppm : {-100, -40, 40, 100}) {
+    const Drawn drawn{.seconds = 40, .picture_ppm = ppm, .sound_ppm = ppm, .picture_rounded = true};
+    const Outcome found = Take(drawn, 1).judge();
+    EXPECT_LT(found.muted, found.frames);
+    EXPECT_LT(found.worst, 0.5e-3 * kSampleRate + 2) << ppm;
+  }
+}
+
+TEST(TrueTimes, KnownIssueRoundedPicturesWithNoReportsPlayWithTheirSound) {
+  const test::KnownIssue issue("it is muted");
+  EXPECT_EQ(Take({.rate = "29.97", .picture_rounded = true}, 1).judge().needless, 0) << "it is muted";
+}
+
+TEST(TrueTimes, KnownIssueAClockThatWandersFastKeepsLipSync) {
+  const test::KnownIssue issue("they part");
+  EXPECT_LT(Take({.picture_ppm = 30, .sound_ppm = 30, .wander = 500e-6}, 1).judge().worst, 2) << "they part";
 }
 
 TEST(SoundAlone, IsResampledToThePlantsClockWithNoClickOrMute) {
