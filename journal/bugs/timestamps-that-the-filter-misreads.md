@@ -12,7 +12,7 @@ but up to 24 samples out, where one is promised. Until that first step the packe
 
 ## A clock that wanders fast (open)
 
-Both streams are stamped by a clock that swings 0.5 ms either way in 19 s. The sound ends about 5 samples out, where the old rules kept it within one. At 0.3 ms all is well.
+Both streams are stamped by a clock that swings 0.5 ms either way in 19 s. The sound plays up to 5 samples out, and the rule above then mutes it. The old rules kept it within one. At 0.3 ms all is well.
 The likely cause is that one stream's filter takes a change of rate for a small step, which is taken off, while the other's follows it. The test is `TrueTimes.KnownIssueAClock`.
 
 ## Rounded pictures at 29.97 frames/s (open)
