@@ -1162,7 +1162,7 @@ A model that wrote none of them read the changes up to 57e555e6. It ran nothing,
 
 | Change | Verdict |
 |---|---|
-| `saturated-host` runs 20 seeds, of which half must pass | It was changed after its one seed failed, with 13 late frames where 9 are allowed. 13 of the 20 pass, where 16 did; of 30, 9 fail before and after. The rest may lose 0.2%, which is 20 times the limit. It sees more seeds, but the lateness is **not fixed**, and could grow unseen. |
+| `saturated-host` runs 20 seeds, of which half must pass | It was changed after its one seed failed, with 13 late frames where 9 are allowed. 13 of the 20 pass, where 16 did; of 30, 9 fail before and after. The rest may lose 0.2%, which is 20 times the limit. It sees more seeds, but the lateness is **not fixed**, and could grow unseen. The failing seed is kept with its old limit, as `KnownIssue.saturated-host`. |
 | `Playlist`: joins, short clips and steps of under 1 ms; an overlap that passed for a step | Unmarked sound may be 7, 96, 48 and 144 samples out, where one was allowed. That is within the 3 ms that reports promise, but less exact than it was. The overlap ends within 12 samples, and the others within one. |
 | foreign sound's continuity | In a test with splices, every frame may jump by 60 samples and none is compared bit for bit, even far from a join. A resampled frame is read by a median, and may be one sample further out. P3's text has gained that sample too, so **the promise is wider**. |
 | uneven or rounded timestamps | `Phase`'s test now sends reports. Without them such a stream played, and is now muted. The known issue of rounded sound became a test that it is muted until reports come, and the test that it is marked once it drifts has gone. |
