@@ -1,5 +1,7 @@
 # Committing at once, and picking the frame late
 
+**This design is built, and set aside.** Commit 1aabfd84 has it, and 39bf6153 the changes after its review. [Why it is not in the product](#why-it-is-set-aside) is at the end.
+
 ## The problem
 
 On 44 real machines a big salvo cut [103 ms after its last node was ready](where-the-time-goes.md#phases): 8 for the answer, 6 to plan again, 27 for the entry, and 61 of margin and waiting for a frame.
@@ -14,7 +16,7 @@ Only a node can say that it is ready, and only one frame may come of what they a
 | **The leader picks, and every replica carries both messages** | Chosen. It reads the clock after the last answer, so an answer that is held up delays the cut and cannot spoil it. A slow leader still delays it. |
 | The frame is a function of the nodes' offers | Any replica could then pick. But the last offer is the likeliest to be held up, and its frame has then passed. Its timing was tried ([the patch](../experiments/picking)), and failed twice as often at the same speed. |
 | Each replica picks, and nodes obey the earliest | Not built. Picks would differ, and only the nodes' reports could give the frame. |
-| A take with no pick cuts on its bound | Not built. A node that is cut off would cut on a frame that no answer gives. Now it waits, and is rescheduled. |
+| A take with no pick waits, and is rescheduled | Built first, since every cut is then on a frame that the log can know. It breaks P5, so a take now cuts on its bound, and its node's report gives the record that frame. |
 | **A salvo on one node is picked by that node** | Chosen. It needs no margin, and waits to see the frame whole. |
 
 A forecast is still quicker on a calm plant, where a pick would add a round trip. So a salvo is open only in doubt, or where its margins cost a frame and 8 ms more than a pick.
@@ -51,8 +53,25 @@ On seeds 1 and 2, for 20 s with half as many salvos, arming's medians were 87 an
 - **That measured round trips would beat the plant file's.** They only move along the same curve. They are kept, since a file may overstate its delays by any amount.
 - **That the leader could give up on every node just before the bound.** A lone node 150 ms away had picked, and its word was still on the way.
 - **That a pick changes only a frame.** It also changes the order. With every take forced open, the seeded search found a cue passed on its own frame, a cue settled before the take that then went ahead of it, and a lost pick recorded as a cancel.
+- **That a late word of a pick need only correct the record.** With a cue between the pick and the bound, the log had the two in the wrong order, and put the earlier take back on air. The leader now reorders them.
 
 ## Limits
 
 A lone node that picks while nobody hears it is answered with the bound, and its next report puts the record right. If it dies first, the record says `resumed`, and the true frame is lost.
-A salvo with no pick does not cut until there is a leader. Its answer is then `unknown`.
+So it is for a node that misses the pick, cuts on the bound, and dies before it is heard.
+With no leader a salvo cuts on its bound, and its answer is `unknown`.
+
+## Why it is set aside
+
+Every simulated test passed with it. But salvos are open only when a node is in doubt, which the simulated tests seldom arrange beside other faults. [The independent check](../docs/building.md#the-independent-check) then met a host
+that withheld two fifths of its CPU time for 15 s, and found two promises broken at 1aabfd84.
+
+| Broken | What the record shows |
+|---|---|
+| P1, a confirmed read shows every acknowledged change: 58 readings | An open take was answered `accepted`, with a frame, 0.3 s after it was sent. A later take had taken its destination over meanwhile, on an earlier frame. Only a later look-up said `replaced`. |
+| P2, a route's frame is the first due from its salvo's: 22 answers | All five that were printed are look-ups of salvos in a surge. They were not traced. A route that its node picked can have an earlier frame than its salvo, which 0.8.0's manual does not allow. |
+
+A reader also found that a cut-off node did not fire an open take that it held, against P5. The later commits fire it on its bound.
+
+Leaving it in, off by default, would have fixed its entries in a stored format before the design is settled. To bring it back, the first answer must say `replaced`, the meaning of a route's frame
+must be kept or changed openly, and the independent check must pass with every take forced open.
