@@ -26,11 +26,11 @@ The faults were all in what is asked of one region about another:
 | `recover` on the plant's folder said that there was nothing to recover, while a region had no quorum | It ranked all regions' replicas together | refused |
 | `why` blamed a healthy node for a cut tie line, a restore warned that it was not heard, and the console had a standing alarm for it | Another region's processes never report here | fixed |
 | A lock of `west-mon4` in the east was told "did you mean `east-mon4`?" | Only takes looked for a name's region | refused, with the region |
-| Two regions accepted one id. A cancel stopped one, answered 200, and the other cut | The first region that has an id answers for it | open |
-| A fire that was resent to another region was `rejected`, there and in look-ups, though it had fired | A rejection is on record too, and hides the other region's acceptance | open |
-| An undo passed over the user's last take, which was another region's, and reversed an earlier one | "Last" is by one region's history | open |
+| Two regions accepted one id. A cancel stopped one, answered 200, and the other cut | The first region that has an id answers for it | every region is asked |
+| A fire that was resent to another region was `rejected`, there and in look-ups, though it had fired | A rejection is on record too, and hides the other region's acceptance | refused unless it names its region |
+| An undo passed over the user's last take, which was another region's, and reversed an earlier one | "Last" is by one region's history | the same |
 
-The open ones have tests (`Running.KnownIssue`). Asking every region at each look-up, cancel and undo would mend most of them, but a cut-off region's own would then wait for the others. An id needs a home, as in A1 below.
+[Why the last three were mended so](regions.md#ids-and-undo).
 
 ## Work to do
 
@@ -40,10 +40,10 @@ The three lists share few files. Each is in order of importance.
 
 1. Build [the five steps](regions.md#a-salvo-across-regions). They need a held entry, a vote with the soonest frame, a decision entry at home, and presumed abort. A held part must not fire at its bound (`FIRE_AT_BOUND` in the model).
    Carry the messages by `Envoy`, or give replicas a channel between regions. Replace the refusal in `WholePlant::take`.
-2. Look up, cancel, undo and save such a salvo as one, and compare ids across regions.
+2. Look up, cancel, undo and save such a salvo as one. Give an id a home, so that a look-up need not ask every region.
 3. Give the lab a client whose salvos span regions, and check across the judges that they cut on one frame. `run_regions_drill` has all the reports, and `keep_to_region` stops forwarding today.
    The target is two round trips and three frames. A cold far source makes it about 2.5, so have the source's region offer the flow.
-4. Route locks, acknowledgements and undo by destination, and audio delays by source. Join the locks, links, history, as-run log and events.
+4. Route locks and acknowledgements by destination, and audio delays by source. Join the locks, links, history, as-run log and events.
 5. List every region in the console, panels and NMOS. The console does not say which region it shows, and gives imported sources as "signal unknown". `Division` refuses tally and gateways.
 6. A silent region costs each list 1 s a replica, and `outline_of_region` parses the file again for it. Keep who is out of reach, and the outlines. Stale rows lack `label`.
 

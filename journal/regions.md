@@ -43,6 +43,21 @@ name begins as it does. Lists are joined from each region's own. A region that d
 **The lab** runs one simulation, judge and set of clients for each region, each on that region's view, so no rule of the judge had to change but two: it does not look for remote processes in a region's list of nodes, nor count the way to them as a replica's.
 `Federation` steps the simulations together. Each region's drill is a thread, and `Company` lets one run at a time, which left the drill's own code nearly as it was.
 
+## Ids and undo
+
+Each region has its own log, so two can accept one id, and each has its own "last take" and saved salvos. The rule is that a request either names its region, or is answered for all of them, or is refused.
+
+| Option | Verdict |
+|---|---|
+| Ask the others before accepting an id | One region would delay another's takes, and one that is cut off could not switch |
+| Look an id up everywhere, then cancel it if only one has it | A cancel would wait up to 1 s for each silent replica, while its cue cut |
+| **Send a look-up or cancel to every region, and join the answers** | Chosen. The replica's own region cancels first, and only the answer waits. It costs a request to each region, and a cancel stops an unrelated salvo that has the same id, which its answer lists |
+| Find a user's last take by asking every region | It cannot be known during a cut, and a resend could choose another |
+| Ask the others before rejecting a fire | If two regions each have a saved salvo of that name, a resend would still fire both |
+| **An undo, a fire or a deletion names its region** | Chosen. A resend then meets the same log through any replica |
+
+The console and `--dir DIR/REGION` name their region in every request, so they never wait for another. That folder no longer passes a take on: if it did, an undo or look-up there would miss it.
+
 ## Figures
 
 With no region, 16 simulated drills (clocks, editions, failover, hand-over and kernels, 20 s each) gave the same report as before, to the last figure but the simulator's own cost.

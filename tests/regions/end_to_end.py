@@ -65,6 +65,20 @@ class EndToEnd(unittest.TestCase):
 
         wait_until(lambda: silent() == "east-blue", "the dead router alone is said not to answer")
 
+    def test_the_console_names_its_region_in_an_undo(self) -> None:
+        plant = RunningRegions()
+        self.addCleanup(plant.stop)
+        plant.play()
+        browser = Browser(str(plant.dir))
+        self.addCleanup(browser.driver.quit)
+        browser.driver.get(plant.url)
+
+        def is_answered() -> bool:
+            browser.run("[...document.querySelectorAll('button')].find((b) => b.innerText == 'Undo')?.click()")
+            return "no salvo of" in browser.run("return document.body.innerText")
+
+        wait_until(is_answered, "the region's own log is asked")
+
     def test_one_plant_that_outlives_a_region_and_a_restart(self) -> None:
         plant = RunningRegions()
         self.addCleanup(plant.stop)
@@ -88,6 +102,13 @@ class EndToEnd(unittest.TestCase):
         self.assertIn("only be asked of one region", plant.fabric("history").stderr)
         self.assertIn("only be asked of one region", plant.fabric("recover").stderr)
         self.assertIn("west-mon1", plant.fabric("history", "--dir", str(plant.dir / "west")).stdout)
+        north = ("--dir", str(plant.dir / "north"))
+        wait_until(lambda: plant.fabric("take", "north-mon1", "north-cam2", *north).returncode == 0, "a take")
+        plant.wait_for("north-mon1", video="north-cam2")
+        self.assertIn("only be asked of one region", plant.fabric("undo").stderr)
+        self.assertIn('in the region "west"', plant.fabric("take", "west-mon1", "west-cam2", *north).stderr)
+        wait_until(lambda: plant.fabric("undo", *north).returncode == 0, "it is undone")
+        plant.wait_for("north-mon1", video="north-cam1")
 
         for each in plant.processes.values():
             if each["region"] == "west":

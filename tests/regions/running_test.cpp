@@ -6,7 +6,6 @@
 #include "lab/sim/federation.h"
 #include "mesh/station.h"
 #include "plant/timing.h"
-#include "tests/known_issue.h"
 #include "tests/regions/compass.h"
 
 namespace fabric::lab {
@@ -97,6 +96,17 @@ class Running : public testing::Test {
     EXPECT_EQ(shown.text("/protection"), "both");
   }
 
+  // One in the east and one in the west, both called "cue", for 100 frames from now.
+  void cue_twice() {
+    const std::int64_t frame = take("east-reg1", "east-mon2", "east-cam3").body.at("frame").as_int64() + 100;
+    for (const char* region : {"east", "west"}) {
+      const std::string body = fmt::format(
+          R"({{"id": "cue", "frame": {0}, "routes": [{{"destination": "{1}-mon1", "source": "{1}-cam2"}}]}})",
+          frame, region);
+      ASSERT_EQ(ask("east-reg1", {"POST", "/api/v1/salvos", body}).status, 201);
+    }
+  }
+
   std::map<std::string, int> tally(const std::string& via, const std::string& list) {
     std::map<std::string, int> counts;
     for (const Answer answer = ask(via, {"GET", "/api/v1/" + list});
@@ -120,6 +130,11 @@ class Running : public testing::Test {
   std::map<std::string, std::pair<const Station*, const Io*>> stations_;
   int takes_ = 0;
 };
+
+web::Request in(const char* region, web::Request request) {
+  request.headers["fabric-region"] = region;
+  return request;
+}
 
 using Tally = std::map<std::string, int>;
 
@@ -277,7 +292,7 @@ TEST_F(Running, AUserIsTheSameThroughAnyRegion) {
     };
     post("east-reg1", "/api/v1/salvos",
          R"({"routes": [{"destination": "west-mon1", "source": "west-cam2"}]})");
-    post("west-reg1", "/api/v1/undo", "{}");
+    post("west-reg1", "/api/v1/undo", "{}", true);
     expect_playing("west-reg1", "west-mon1", "west-cam1");
     post("west-reg1", "/api/v1/locks", R"({"destinations": ["west-mon1"], "reason": "on air"})");
     post("east-reg1", "/api/v1/unlock", R"({"destinations": ["west-mon1"]})", true);
@@ -291,6 +306,9 @@ TEST_F(Running, WhatIsAnotherRegionsIsNotCalledUnknown) {
            {"POST", "/api/v1/unlock", R"({"destinations": ["west-mon1"]})"},
            {"POST", "/api/v1/acknowledge", R"({"destinations": ["west-mon1"]})"},
            {"PUT", "/api/v1/saved/a", R"({"routes": [{"destination": "west-mon1", "source": "west-cam2"}]})"},
+           in("east", {"POST", "/api/v1/salvos",
+                       R"({"routes": [{"destination": "west-mon1", "source": "west-cam2"}]})"}),
+           in(".", {"GET", "/api/v1/destinations/west-mon1"}),
            {"GET", "/api/v1/as-run?destination=west-mon1"},
            {"GET", "/api/v1/sources/west-cam1/audio-delay"},
            {"PUT", "/api/v1/sources/west-cam1/audio-delay", R"({"delay": "20ms"})"}}) {
@@ -324,44 +342,64 @@ TEST_F(Running, WhyDoesNotVouchForAnotherRegionsSource) {
               HasSubstr(R"(never sent: this region cannot see into "west")"));
 }
 
-TEST_F(Running, KnownIssueOneIdInTwoRegionsIsCancelledInOne) {
-  const test::KnownIssue issue("the cue still waits");
+TEST_F(Running, OneIdInTwoRegionsIsCancelledInBoth) {
   play();
-  const std::int64_t frame = take("east-reg1", "east-mon2", "east-cam3").body.at("frame").as_int64() + 100;
-  const auto cue = [&](const char* region) {
-    const std::string body = fmt::format(
-        R"({{"id": "cue", "frame": {0}, "routes": [{{"destination": "{1}-mon1", "source": "{1}-cam2"}}]}})",
-        frame, region);
-    return ask("east-reg1", {"POST", "/api/v1/salvos", body}).status;
-  };
-  ASSERT_EQ(cue("east"), 201);
-  if (cue("west") == 409) return;
-  ASSERT_EQ(ask("east-reg1", {"DELETE", "/api/v1/salvos/cue"}).status, 200);
-  EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/salvos/cue"}).text("/routes/0/state"), "cancelled")
-      << "the cue still waits";
+  cue_twice();
+  const web::Request look_up{"GET", "/api/v1/salvos/cue"};
+  for (const char* via : {"east-reg1", "north-reg"})
+    EXPECT_THAT(ask(via, look_up).text("/error"), HasSubstr(R"("east" and "west" each have a salvo)"));
+  const Answer cancelled = ask("east-reg1", {"DELETE", "/api/v1/salvos/cue"});
+  ASSERT_EQ(cancelled.status, 200);
+  EXPECT_EQ(cancelled.text("/routes/0/destination"), "east-mon1");
+  EXPECT_EQ(cancelled.text("/routes/1/destination"), "west-mon1");
+  EXPECT_EQ(ask("west-reg1", in("west", look_up)).text("/routes/0/state"), "cancelled");
+  run(6s);
+  expect_playing("east-reg1", "east-mon1", "east-cam1");
+  expect_playing("east-reg1", "west-mon1", "west-cam1");
 }
 
-TEST_F(Running, KnownIssueAFireThatIsResentToAnotherRegionIsDenied) {
-  const test::KnownIssue issue("it did fire");
+TEST_F(Running, ARegionThatIsCutOffCancelsItsOwnAndVouchesForNoOther) {
+  play();
+  cue_twice();
+  cut_off_east(60s);
+  const web::Request cancel{"DELETE", "/api/v1/salvos/cue"};
+  const Answer cancelled = ask("east-reg1", cancel);
+  EXPECT_EQ(cancelled.status, 504);
+  EXPECT_THAT(cancelled.text("/reason"), HasSubstr(R"(To ask only "east")"));
+  EXPECT_EQ(cancelled.text("/routes/0/state"), "cancelled");
+  for (const web::Request& request : {cancel, web::Request{"GET", cancel.target}}) {
+    const Answer own = ask("east-reg1", in(".", request));
+    EXPECT_EQ(own.status, 200);
+    EXPECT_LT(own.took, 40ms);
+  }
+  run(6s);
+  expect_playing("east-reg1", "east-mon1", "east-cam1");
+  expect_playing("west-reg1", "west-mon1", "west-cam2");
+}
+
+TEST_F(Running, AFireNamesItsRegionSoThatAResendMeetsTheSameLog) {
   play();
   const char* routes = R"({"routes": [{"destination": "east-mon1", "source": "east-cam2"}]})";
   ASSERT_EQ(ask("east-reg1", {"PUT", "/api/v1/saved/wall", routes}).status, 201);
   const web::Request fire{"POST", "/api/v1/saved/wall/fire", R"({"id": "once"})"};
-  ASSERT_EQ(ask("east-reg1", fire).status, 201);
-  ask("west-reg1", fire);
-  EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/salvos/once"}).text("/outcome"), "accepted") << "it did fire";
+  ASSERT_EQ(ask("east-reg1", in("east", fire)).status, 201);
+  EXPECT_EQ(ask("west-reg1", in("east", fire)).body.at("resent"), true);
+  for (const web::Request& request : {fire, web::Request{"DELETE", "/api/v1/saved/wall"}})
+    EXPECT_THAT(ask("west-reg1", request).text("/error"), HasSubstr("only be asked of one region"));
+  EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/salvos/once"}).text("/outcome"), "accepted");
 }
 
-TEST_F(Running, KnownIssueUndoPassesOverATakeInAnotherRegion) {
-  const test::KnownIssue issue("it undid an earlier take");
+TEST_F(Running, AnUndoNamesItsRegion) {
   play();
   ASSERT_EQ(take("east-reg1", "east-mon1", "east-cam2").status, 201);
   ASSERT_EQ(take("east-reg1", "west-mon1", "west-cam2").status, 201);
   run(1s);
-  ask("east-reg1", {"POST", "/api/v1/undo", "{}"});
+  const web::Request undo{"POST", "/api/v1/undo", "{}"};
+  EXPECT_THAT(ask("east-reg1", undo).text("/error"), HasSubstr("only be asked of one region"));
+  EXPECT_EQ(ask("east-reg1", in("west", undo)).status, 201);
   run(1s);
-  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/destinations/east-mon1"}).text("/active/video"), "east-cam2")
-      << "it undid an earlier take";
+  expect_playing("east-reg1", "east-mon1", "east-cam2");
+  expect_playing("east-reg1", "west-mon1", "west-cam1");
 }
 
 TEST_F(Running, ADrainIsNotCalledSafeForOtherRegions) {

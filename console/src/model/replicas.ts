@@ -23,6 +23,7 @@ export class Replicas {
   current = location.origin;
   plantTime: () => number | undefined = () => undefined; // as the page reckons it
   private others: string[] = [];
+  private region: string | null = null; // the page shows one, so its undo, fires and cancels mean that one
 
   get token(): string {
     return sessionStorage.getItem("token") ?? "";
@@ -55,6 +56,7 @@ export class Replicas {
     const headers = new Headers();
     if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
     if (method !== "GET") headers.set("From", this.operator.header);
+    if (this.region) headers.set("Fabric-Region", this.region);
     if (deadline) headers.set("Fabric-Deadline", `${Math.floor(deadline)}000000`);
     const signal = AbortSignal.timeout(timeout);
     return fetch(url + path, { method, headers, body: JSON.stringify(body), credentials: "omit", signal });
@@ -64,6 +66,7 @@ export class Replicas {
   async ask<Body>(path: string, options?: Options): Promise<Answer<Body> | undefined> {
     try {
       const response = await this.send(path, options);
+      this.region ??= response.headers.get("Fabric-Region");
       return {
         status: response.status,
         body: (await response.json()) as Answer<Body>["body"],

@@ -134,18 +134,20 @@ std::vector<std::string> find_urls(const ClientOptions& options) {
                 "say where the plant is, with --dir DIR or --url URL, or in FABRIC_DIR or FABRIC_URL");
 }
 
-// A token is never an argument, which every user of the machine could read.
-// Its replicas are then not all of one registry, so none may answer for its own region alone.
-bool lists_several_regions(const ClientOptions& options) {
+// A plant's folder lists the replicas of several registries, so none may answer for its own region alone.
+// A region's folder means that region. An undivided plant ignores it.
+std::string region_meant(const ClientOptions& options) {
   const bool by_dir = options.urls.empty() && (!options.dir.empty() || std::getenv("FABRIC_URL") == nullptr);
   const std::filesystem::path dir =
       options.dir.empty() ? environment("FABRIC_DIR") : std::string(options.dir);
-  if (!by_dir || !exists(dir / "plant.json")) return false;
+  if (!by_dir || !exists(dir / "plant.json")) return {};
   boost::json::error_code error;
-  return boost::json::parse(read_file(dir / "plant.json"), error)
-             .find_pointer("/processes/0/region", error) != nullptr;
+  const boost::json::value plant = boost::json::parse(read_file(dir / "plant.json"), error);
+  return plant.find_pointer("/processes/0/region", error) != nullptr ? regions::kEveryRegion
+                                                                     : regions::kOwnRegion;
 }
 
+// A token is never an argument, which every user of the machine could read.
 http::Access find_access(const ClientOptions& options) {
   return {
       .authority_file = options.authority_file.empty() ? environment("FABRIC_CA") : options.authority_file,
@@ -166,7 +168,7 @@ boost::json::value unless_error(boost::json::value body, int status, Exit if_abs
 
 Replicas::Replicas(const ClientOptions& options)
     : given_(find_urls(options)),
-      every_region_(lists_several_regions(options)),
+      region_(region_meant(options)),
       timeout_(static_cast<std::int64_t>(options.timeout_s * 1000)),
       started_(options.started) {
   const http::Access access = find_access(options);
@@ -178,6 +180,8 @@ Replicas::Replicas(const ClientOptions& options)
   if (replicas_.empty()) throw Failure(Exit::unreachable, "plant.json lists no replica; name one with --url");
 }
 
+bool Replicas::span_regions() const { return region_ == regions::kEveryRegion; }
+
 bool Replicas::have_changed(const ClientOptions& options) const try {
   const std::vector<std::string> now = find_urls(options);
   return !now.empty() && now != given_;
@@ -188,7 +192,7 @@ bool Replicas::have_changed(const ClientOptions& options) const try {
 Replicas::Awaited Replicas::begin(std::size_t replica, web::Request request, milliseconds timeout,
                                   http::OnBody on_body) {
   if (const std::string user = environment("USER"); !user.empty()) request.headers["from"] = user;
-  if (every_region_) request.headers[regions::kRegionHeader] = regions::kEveryRegion;
+  if (!region_.empty()) request.headers[regions::kRegionHeader] = region_;
   auto awaited = std::make_shared<Awaited::element_type>();
   const auto done = [awaited, &problem = replicas_[replica].problem](http::Result result) {
     if (result.response) learn_time_zone(result.response->headers["fabric-time-zone"]);

@@ -52,7 +52,7 @@ class Replicas {
   boost::json::value ask_once(const std::string& method, const std::string& target, const std::string& body);
 
   std::vector<std::string> urls() const;
-  bool span_regions() const { return every_region_; }
+  bool span_regions() const;
   bool have_changed(const ClientOptions& options) const;  // `plant.json` lists others by now
 
   // Tries until time runs out, and prefers a replica that has a quorum. `confirmed` says whether it had.
@@ -108,7 +108,7 @@ class Replicas {
   std::string problems() const;
 
   std::vector<std::string> given_;
-  bool every_region_;
+  std::string region_;  // as Fabric-Region, unless it is empty
   boost::asio::io_context context_;
   std::vector<Replica> replicas_;
   std::size_t current_ = 0;

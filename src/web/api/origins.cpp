@@ -103,7 +103,7 @@ web::Response preflight(const std::string& origin) {
           .headers = {{"access-control-allow-origin", origin},
                       {"access-control-allow-methods", "GET, POST, PUT, PATCH, DELETE"},
                       {"access-control-allow-headers",
-                       "authorization, content-type, fabric-deadline, from, last-event-id"},
+                       "authorization, content-type, fabric-deadline, fabric-region, from, last-event-id"},
                       {"access-control-max-age", "600"},
                       {"vary", "origin"}}};
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <set>
 
 #include "plant/names.h"
@@ -21,8 +22,11 @@ using api::Call;
 using Answers = std::vector<http::Result>;  // by region
 using Build = std::function<web::Response()>;
 
-constexpr const char* kAskOneRegion =
-    "this can only be asked of one region: give its folder as --dir, or its name as Fabric-Region";
+constexpr const char* kNameIt = "give its folder as --dir, or its name as Fabric-Region";
+
+BadRequest for_one_region() {
+  return BadRequest(fmt::format("this can only be asked of one region: {}", kNameIt));
+}
 
 // As a replica answers a change for which it has no quorum, or whose fate it does not know.
 web::Response without_outcome(const boost::json::value& id, bool in_doubt, const std::string& reason) {
@@ -41,6 +45,29 @@ web::Response as_answered(web::Response response) {
            header.first != "retry-after";
   });
   return response;
+}
+
+boost::json::object object_in(const web::Response& response) {
+  boost::json::error_code not_json;
+  const boost::json::value body = boost::json::parse(response.body, not_json);
+  return body.is_object() ? body.get_object() : boost::json::object();
+}
+
+boost::json::array routes_in(const web::Response& salvo) {
+  boost::json::object body = object_in(salvo);
+  return body["routes"].is_array() ? body["routes"].get_array() : boost::json::array();
+}
+
+web::Response with_routes(web::Response salvo, const boost::json::array& routes) {
+  boost::json::object body = object_in(salvo);
+  body["routes"] = routes;
+  body["rejected"] = std::ranges::count_if(routes, [](const boost::json::value& route) {
+    boost::json::error_code error;
+    const boost::json::value* state = route.find_pointer("/state", error);
+    return state != nullptr && *state == "rejected";
+  });
+  salvo.body = boost::json::serialize(body);
+  return salvo;
 }
 
 // Those of its routes, or its list of them. A body that cannot be read is left for its region to refuse.
@@ -68,6 +95,7 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
         envoy_(std::make_shared<Envoy>(plant.region, std::move(transport))) {}
 
   RegionNumber number_of(const std::string& name) const {
+    if (name == kOwnRegion) return plant_.region->number;
     const std::vector<RegionAddress>& all = plant_.region->all;
     const auto found = std::ranges::find(all, name, &RegionAddress::name);
     if (found == all.end()) throw BadRequest(unknown_name_message("region", name, {}), 404);
@@ -131,8 +159,8 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     if (const auto asked = call.find("destination")) names.push_back(*asked);
     for (const std::string& name : names) {
       if (const auto region = directory_.region_of(name); region && !is_own(*region)) {
-        throw BadRequest(fmt::format(R"("{}" is in the region "{}", and {})", name,
-                                     plant_.region->all[*region].name, kAskOneRegion));
+        throw BadRequest(fmt::format(R"("{}" is in the region "{}": {})", name,
+                                     plant_.region->all[*region].name, kNameIt));
       }
     }
     answer_here(call.request, std::move(reply));
@@ -143,20 +171,30 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
             std::move(reply));
   }
 
-  // An id does not say where its salvo is, so one that is not known here is sought everywhere.
+  // Nothing in it says which region it is for, so a resend through another would meet another log.
+  void needs_region(const Call& call, web::Reply reply) const {
+    if (plant_.region->all.size() > 1) throw for_one_region();
+    answer_here(call.request, std::move(reply));
+  }
+
+  // Any region may have a salvo with this id, since none asks another before it accepts one. A cancel takes
+  // effect here at once, and only its answer waits for the others.
   void by_salvo(const Call& call, const web::Reply& reply) {
     answer_here(call.request, [self = shared_from_this(), call, reply](const Build& build) {
       self->envoy_->post([self, call, reply, build] {
         web::Response own = build();
-        if (own.status != 404) return reply(web::Ready{std::move(own)});
-        self->seek_salvo(call, own, reply);
+        if (own.again || own.status == 400) return reply(web::Ready{std::move(own)});
+        self->ask_others(call.request, [self, call, reply, own](Answers answers) {
+          answers[self->plant_.region->number].response = own;
+          reply(web::Ready{self->join_salvos(call, answers)});
+        });
       });
     });
   }
 
   template <Listed listed>
   void list(const Call& call, const web::Reply& reply) {
-    ask_others(call.request, nullptr, [self = shared_from_this(), call, reply](Answers answers) {
+    ask_others(call.request, [self = shared_from_this(), call, reply](Answers answers) {
       // Last, so that its rows are not aged by the wait.
       self->own_(call.request, [self, call, reply, answers = std::move(answers)](const Build& build) {
         reply([self, call, answers, build] {
@@ -167,29 +205,40 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
   }
 
  private:
-  using Settles = bool (*)(const http::Result&);
-
-  static bool has_salvo(const http::Result& result) {
-    return result.response && result.response->status != 404 && result.response->status < 500;
-  }
-
-  void seek_salvo(const Call& call, const web::Response& not_found, const web::Reply& reply) {
-    ask_others(call.request, has_salvo, [self = shared_from_this(), call, not_found, reply](Answers answers) {
-      if (const auto found = std::ranges::find_if(answers, has_salvo); found != answers.end())
-        return reply(web::Ready{as_answered(found->response.value_or(not_found))});
-      for (RegionNumber region = 0; region < answers.size(); ++region) {
-        const std::optional<web::Response>& answer = answers[region].response;
-        if (self->is_own(region) || (answer && answer->status == 404)) continue;
-        if (answer && answer->status == 504) return reply(web::Ready{as_answered(*answer)});
-        return reply(web::Ready{without_outcome(boost::json::string(call.arguments.at("id")), true,
-                                                out_of_reach(self->plant_, region, answers[region]))});
+  web::Response join_salvos(const Call& call, const Answers& answers) const {
+    std::vector<std::string> holders;
+    std::string doubt;
+    boost::json::array routes;
+    const web::Response* worst = nullptr;  // of the holders' answers
+    for (RegionNumber region = 0; region < answers.size(); ++region) {
+      const std::optional<web::Response>& answer = answers[region].response;
+      if (answer && answer->status == 404) continue;
+      const boost::json::array own = answer ? routes_in(*answer) : boost::json::array();
+      if (!answer || (answer->status >= 500 && own.empty())) {
+        doubt = out_of_reach(plant_, region, answers[region]);
+        continue;
       }
-      reply(web::Ready{not_found});
-    });
+      holders.push_back(plant_.region->all[region].name);
+      routes.insert(routes.end(), own.begin(), own.end());
+      if (worst == nullptr || answer->status > worst->status) worst = &*answer;
+    }
+    if (holders.size() > 1 && call.request.method == "GET") {
+      return http::error_response(
+          409, fmt::format(R"("{}" and "{}" each have a salvo with this id. Choose one: {})", holders[0],
+                           holders[1], kNameIt));
+    }
+    if (!doubt.empty()) {
+      doubt += ". It may have a salvo with this id";
+      if (worst != nullptr)
+        doubt += fmt::format(R"(. To ask only "{}", which has one, {})", holders[0], kNameIt);
+      return with_routes(without_outcome(boost::json::string(call.arguments.at("id")), true, doubt), routes);
+    }
+    if (worst == nullptr) return answers[plant_.region->number].response.value_or(web::Response{});
+    return as_answered(holders.size() == 1 ? *worst : with_routes(*worst, routes));
   }
 
-  // Calls `done` once all have answered, or one has given an answer that `settles` it.
-  void ask_others(const web::Request& request, Settles settles, std::function<void(Answers)> done) {
+  // Calls `done` once all have answered, or been given up.
+  void ask_others(const web::Request& request, std::function<void(Answers)> done) {
     struct Round {
       std::mutex mutex;
       Answers answers;
@@ -204,12 +253,10 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     round->done = std::move(done);
     for (RegionNumber region = 0; region < count; ++region) {
       if (is_own(region)) continue;
-      envoy_->send(region, request, true, [round, region, settles](http::Result result) {
+      envoy_->send(region, request, true, [round, region](http::Result result) {
         std::unique_lock lock(round->mutex);
-        if (round->awaited == 0) return;
-        round->awaited = settles != nullptr && settles(result) ? 0 : round->awaited - 1;
         round->answers[region] = std::move(result);
-        if (round->awaited > 0) return;
+        if (--round->awaited > 0) return;
         lock.unlock();
         round->done(std::move(round->answers));
       });
@@ -241,13 +288,25 @@ api::Router routes_of(const std::shared_ptr<WholePlant>& front) {
   return router;
 }
 
+api::Router routes_that_name_no_region(const std::shared_ptr<WholePlant>& front) {
+  api::Router router;
+  const api::Action action = std::bind_front(&WholePlant::needs_region, front);
+  router.add({"POST", "/api/v1/undo", {"*"}}, action);
+  router.add({"POST", "/api/v1/saved/{name}/fire", {"*"}}, action);
+  router.add({"DELETE", "/api/v1/saved/{name}", {"*"}}, action);
+  return router;
+}
+
 api::Router routes_for_one_region(const std::shared_ptr<WholePlant>& front) {
   api::Router router;
   const api::Action action = std::bind_front(&WholePlant::only_here, front);
-  for (const char* path : {"/api/v1/locks", "/api/v1/unlock", "/api/v1/acknowledge", "/api/v1/undo"})
+  for (const char* path : {"/api/v1/salvos", http::kLargeSalvosPath, "/api/v1/locks", "/api/v1/unlock",
+                           "/api/v1/acknowledge", "/api/v1/undo"})
     router.add({"POST", path, {"*"}}, action);
   router.add({"PUT", "/api/v1/saved/{name}", {"*"}}, action);
-  router.add({"GET", "/api/v1/as-run", {"*"}}, action);
+  for (const char* path :
+       {"/api/v1/as-run", "/api/v1/destinations/{destination}", "/api/v1/destinations/{destination}/why"})
+    router.add({"GET", path, {"*"}}, action);
   return router;
 }
 
@@ -255,20 +314,25 @@ api::Router routes_for_one_region(const std::shared_ptr<WholePlant>& front) {
 
 web::Handler for_whole_plant(const Plant& plant, Transport transport, web::Handler own) {
   const auto front = std::make_shared<WholePlant>(plant, std::move(transport), std::move(own));
-  const auto handle = [front, router = routes_of(front), local = routes_for_one_region(front)](
-                          web::Request request, const web::Reply& reply) {
+  const auto handle = [front, router = routes_of(front), local = routes_for_one_region(front),
+                       unplaced = routes_that_name_no_region(front)](web::Request request,
+                                                                     const web::Reply& reply) {
     const auto header = request.headers.find(kRegionHeader);
     const std::string region = header == request.headers.end() ? "" : header->second;
     try {
       api::who_asks(request);  // so that a bad name is refused here, and not once it is to be passed on
-      if (!region.empty() && region != kEveryRegion)
-        return front->pass_to(front->number_of(region), std::move(request), reply);
+      if (!region.empty() && region != kEveryRegion) {
+        const RegionNumber named = front->number_of(region);
+        if (front->is_own(named) && local.takes(request)) return local(std::move(request), reply);
+        return front->pass_to(named, std::move(request), reply);
+      }
       if (router.takes(request)) return router(std::move(request), reply);
+      if (unplaced.takes(request)) return unplaced(std::move(request), reply);
       if (region.empty() && local.takes(request)) return local(std::move(request), reply);
       // Its name, rate and time are every region's.
       if (region.empty() || request.target == "/api/v1/plant")
         return front->answer_here(std::move(request), reply);
-      throw BadRequest(kAskOneRegion);
+      throw for_one_region();
     } catch (const BadRequest& error) {
       reply(web::Ready{http::error_response(error.status, error.what())});
     }
