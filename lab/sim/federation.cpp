@@ -3,6 +3,24 @@
 #include <cassert>
 
 namespace fabric::lab {
+namespace {
+
+std::optional<TrueTime> over_tie_line(Simulation& from, Simulation& to) {
+  const Plant& plant = to.plant();
+  std::optional<TrueTime> soonest;
+  for (const ProcessId border : present(plant.processes)) {
+    for (PortId id = 0; id < plant.processes[border].ports.size(); ++id) {
+      const Process& peer = plant.processes[plant.processes[border].ports[id].peer];
+      if (peer.region != from.plant().region->number || !from.process(peer.id_at_home) || !to.process(border))
+        continue;
+      const Passage passage = to.process(border)->faults().pass(id, Traffic::urgent, to.now(), 1);
+      if (passage.delivered != 0) soonest = std::min(soonest.value_or(passage.at), passage.at);
+    }
+  }
+  return soonest;
+}
+
+}  // namespace
 
 void Federation::add(Simulation& region) {
   assert(region.plant().region->number == regions_.size());
@@ -32,19 +50,20 @@ std::pair<SimulatedProcess*, PortId> Federation::far_end(const Plant& plant, Pro
   return {there.process(peer.id_at_home), std::ranges::find_if(ports, leads_back) - ports.begin()};
 }
 
+// Requests go by IP, so they also join regions that have no tie line. They take the fewest that are whole.
 std::optional<TrueTime> Federation::crossing(Simulation& from, Simulation& to) const {
-  const Plant& plant = to.plant();
-  std::optional<TrueTime> soonest;
-  for (const ProcessId border : present(plant.processes)) {
-    for (PortId id = 0; id < plant.processes[border].ports.size(); ++id) {
-      const Process& peer = plant.processes[plant.processes[border].ports[id].peer];
-      if (peer.region != from.plant().region->number || !from.process(peer.id_at_home) || !to.process(border))
+  std::vector<std::pair<Simulation*, Nanos>> reached{{&from, Nanos{0}}};
+  for (std::size_t at = 0; at < reached.size(); ++at) {
+    const auto [near, delay] = reached[at];
+    if (const auto arrival = over_tie_line(*near, to)) return *arrival + delay;
+    for (Simulation* far : regions_) {
+      if (far == &to || std::ranges::any_of(reached, [far](const auto& each) { return each.first == far; }))
         continue;
-      const Passage passage = to.process(border)->faults().pass(id, Traffic::urgent, to.now(), 1);
-      if (passage.delivered != 0) soonest = std::min(soonest.value_or(passage.at), passage.at);
+      if (const auto arrival = over_tie_line(*near, *far))
+        reached.emplace_back(far, delay + (*arrival - far->now()));
     }
   }
-  return soonest;
+  return std::nullopt;
 }
 
 regions::Transport Federation::transport_of(Simulation& from, const std::weak_ptr<void>& life) {

@@ -74,7 +74,8 @@ class EndToEnd(unittest.TestCase):
         browser.driver.get(plant.url)
 
         def is_answered() -> bool:
-            browser.run("[...document.querySelectorAll('button')].find((b) => b.innerText == 'Undo')?.click()")
+            buttons = "[...document.querySelectorAll('button')]"
+            browser.run(buttons + ".find((each) => each.innerText == 'Undo')?.click()")
             return "no salvo of" in browser.run("return document.body.innerText")
 
         wait_until(is_answered, "the region's own log is asked")
