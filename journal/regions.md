@@ -51,7 +51,7 @@ Each region has its own log, so two can accept one id, and each has its own "las
 |---|---|
 | Ask the others before accepting an id | One region would delay another's takes, and one that is cut off could not switch |
 | Look an id up everywhere, then cancel it if only one has it | A cancel would wait up to 1 s for each silent replica, while its cue cut |
-| **Send a look-up or cancel to every region, and join the answers** | Chosen. The replica's own region cancels first, and only the answer waits. It costs a request to each region, and a cancel stops an unrelated salvo that has the same id, which its answer lists |
+| **Send a look-up or cancel to every region, and join the answers** | Chosen. All are asked at once, and only the answer waits: 0.3 to 0.8 s on real processes, for the regions that lack the id to be sure of it, and 10.5 s for a cancel while three replicas were frozen. It costs a request to each region, and a cancel stops an unrelated salvo that has the same id, which its answer lists |
 | Find a user's last take by asking every region | It cannot be known during a cut, and a resend could choose another |
 | Ask the others before rejecting a fire | If two regions each have a saved salvo of that name, a resend would still fire both |
 | **An undo, a fire or a deletion names its region** | Chosen. A resend then meets the same log through any replica |

@@ -177,31 +177,32 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     answer_here(call.request, std::move(reply));
   }
 
-  // Any region may have a salvo with this id, since none asks another before it accepts one. A cancel takes
-  // effect here at once, and only its answer waits for the others.
+  // Any region may have a salvo with this id, since none asks another before it accepts one. All are asked at
+  // once, so that none delays another's cancel. Only the answer waits.
   void by_salvo(const Call& call, const web::Reply& reply) {
-    answer_here(call.request, [self = shared_from_this(), call, reply](const Build& build) {
-      self->envoy_->post([self, call, reply, build] {
-        web::Response own = build();
-        if (own.again || own.status == 400) return reply(web::Ready{std::move(own)});
-        self->ask_others(call.request, [self, call, reply, own](Answers answers) {
-          answers[self->plant_.region->number].response = own;
-          reply(web::Ready{self->join_salvos(call, answers)});
+    const Transport::Done note =
+        ask_all(call.request, [self = shared_from_this(), call, reply](const Answers& answers) {
+          web::Response own = answers[self->plant_.region->number].response.value_or(web::Response{});
+          const bool is_unread = own.again || own.status == 400;
+          reply(web::Ready{is_unread ? std::move(own) : self->join_salvos(call, answers)});
         });
-      });
+    answer_here(call.request, [envoy = envoy_, note](const Build& build) {
+      envoy->post([note, build] { note({build()}); });
     });
   }
 
   template <Listed listed>
   void list(const Call& call, const web::Reply& reply) {
-    ask_others(call.request, [self = shared_from_this(), call, reply](Answers answers) {
-      // Last, so that its rows are not aged by the wait.
-      self->own_(call.request, [self, call, reply, answers = std::move(answers)](const Build& build) {
-        reply([self, call, answers, build] {
-          return join_lists(self->plant_, listed, call, build(), answers);
+    const Transport::Done note =
+        ask_all(call.request, [self = shared_from_this(), call, reply](Answers answers) {
+          // Last, so that its rows are not aged by the wait.
+          self->own_(call.request, [self, call, reply, answers = std::move(answers)](const Build& build) {
+            reply([self, call, answers, build] {
+              return join_lists(self->plant_, listed, call, build(), answers);
+            });
+          });
         });
-      });
-    });
+    note({});
   }
 
  private:
@@ -237,8 +238,9 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     return as_answered(holders.size() == 1 ? *worst : with_routes(*worst, routes));
   }
 
-  // Calls `done` once all have answered, or been given up.
-  void ask_others(const web::Request& request, std::function<void(Answers)> done) {
+  // Calls `done` once all have answered, or been given up. The caller gives this region's answer to what is
+  // returned.
+  Transport::Done ask_all(const web::Request& request, std::function<void(Answers)> done) {
     struct Round {
       std::mutex mutex;
       Answers answers;
@@ -246,21 +248,21 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
       std::function<void(Answers)> done;
     };
     const std::size_t count = plant_.region->all.size();
-    if (count == 1) return done(Answers(1));
     const auto round = std::make_shared<Round>();
     round->answers.resize(count);
-    round->awaited = count - 1;
+    round->awaited = count;
     round->done = std::move(done);
+    const auto note = [round](RegionNumber region, http::Result result) {
+      std::unique_lock lock(round->mutex);
+      round->answers[region] = std::move(result);
+      if (--round->awaited > 0) return;
+      lock.unlock();
+      round->done(std::move(round->answers));
+    };
     for (RegionNumber region = 0; region < count; ++region) {
-      if (is_own(region)) continue;
-      envoy_->send(region, request, true, [round, region](http::Result result) {
-        std::unique_lock lock(round->mutex);
-        round->answers[region] = std::move(result);
-        if (--round->awaited > 0) return;
-        lock.unlock();
-        round->done(std::move(round->answers));
-      });
+      if (!is_own(region)) envoy_->send(region, request, true, std::bind_front(note, region));
     }
+    return std::bind_front(note, plant_.region->number);
   }
 
   const Plant& plant_;
