@@ -225,7 +225,7 @@ class ReceiverFirst(OnOnePort):
             self.join("speaker", self.leg, self.sdp)
             self.heard()  # what its socket still had
             self.assertEqual(self.heard(), {0})
-            wait_until(lambda: "another sender's" in self.plant.fabric("why", "speaker").stdout, "it is named")
+            wait_until(lambda: "another sender's" in self.plant.fabric("why", "speaker").stdout, "why tells")
             with tone(0x22, self.leg, source="127.0.0.2"):
                 self.hear(0x22)
                 self.assertNotIn(0x11, self.heard())
