@@ -150,7 +150,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Busy hosts, slow machines and overload](weather.md), with [`weather`](../experiments/weather)
 - [Recording real machines, and replaying them](recorded-weather.md)
 - [Salvos between machines](salvos-between-machines.md), with [`starved-hosts`](../experiments/starved-hosts)
-- [Where the time goes](where-the-time-goes.md)
+- [Where the time goes](where-the-time-goes.md), and [again, with picked frames](where-the-time-goes-2.md)
 - [A salvo's phases, in the product](phases.md)
 - [What a stall costs on real machines](late-is-not-lost.md)
 - [Going wide](wide.md)

@@ -13,7 +13,7 @@ A row is about 40 bytes, and goes in a report that is sent anyway. A node watche
 
 A node that has said nothing is named only after a second, since reports are 200 ms apart and it may well have been the first. The look-up has the times only if asked, so that two replicas still give one answer.
 
-`bench/across.py` looks up every big salvo and 500 single takes, and reads each machine's CPU counters every 20 ms. Its times count from when a replica had the request, since the plant's time is not the operators'. It has only been tried on loopback.
+`bench/across.py` looks up every big salvo and 500 single takes, and reads each machine's CPU counters every 20 ms. Its times count from when a replica had the request, since the plant's time is not the operators'. [It has run on 44 machines](where-the-time-goes-2.md#phases).
 
 One wrong turn: fmt 9 prints the `long double` -1.0 as `-1.` with `{:.1f}`, which is not JSON. A real run found that, and no simulation had.
 
