@@ -12,12 +12,15 @@ namespace {
 // Rounding alone moves a timestamp by a sample, or by two ticks of a picture.
 constexpr double kRoundingMoves = 25;
 constexpr double kLeastGate = 27;
+constexpr double kLeastLag = 9;  // jitter that never leaps leaves less in the mean misfit
 
 constexpr double kWorstCrystal = 100;
 constexpr double kWildestRate = 2000;
 constexpr double kWander = 1e-3;  // the variance that a rate gains in a second: 10 ppb/s for some seconds
 constexpr double kGateSigmas = 5;
 constexpr double kBoundSigmas = 3.5;
+constexpr double kMostLagByChance =
+    1.25;  // times the noise: 7 sigmas of `lag_`, so it mutes no steady sender
 
 // Noise that sets in may be a run of steps, so the line is kept clear of it for this long.
 constexpr double kLongestRun = 3;
@@ -75,11 +78,12 @@ void ClockFit::measure_scatter(double count, double lead) {
   scatter_ = *chosen;
 }
 
-bool ClockFit::is_even() const {
+bool ClockFit::is_smooth() const {
   const auto over = [&](double size) {
     return std::ranges::count_if(changes_, [&](double each) { return each > size; });
   };
-  return !rests_on_noise_ && over(kRoundingMoves) == 0 && over(kRoundingMoves / 2) <= 2;
+  // A fast creep is often rounded, but always its own way, so each of those changes is under a tick.
+  return over(kRoundingMoves) == 0 && (over(kRoundingMoves / 2) <= 2 || over(tick_ * 0.9) == 0);
 }
 
 // Slight noise does not change every timestamp, but shows in their misfits.
@@ -112,8 +116,15 @@ std::optional<Nanos> ClockFit::add(Nanos count, Nanos lead, Nanos holds) {
   const int way = beyond <= tick_ - kSurePhase * 2 ? 0 : misfit > 0 ? 1 : -1;
   strayed_for_ = way * strayed_for_ > 0 ? strayed_for_ + way : way;
   const bool has_left = beyond > 1.3 * tick_ && std::abs(strayed_for_) > 1;
-  if (!break_ && is_even() && std::abs(misfit) < 1.5 * kLeastGate &&
-      (has_left || std::abs(strayed_for_) >= 5)) {
+  // The rounding of a fast creep hides that in any one of them, but not in their mean.
+  const bool lags = std::abs(misfit_) > std::max(kLeastLag, 0.6 * tick_);
+  // A smaller lag, with one more rounding, would otherwise be a break.
+  const bool tips =
+      std::abs(misfit) > gate(line_, then) && std::abs(misfit_) > 0.4 * tick_ && misfit * misfit_ > 0;
+  const bool has_turned = has_left || lags || std::abs(strayed_for_) >= 5 || tips;
+  if (has_turned && !break_ && is_smooth() && std::abs(misfit) < 1.5 * kLeastGate &&
+      (!rests_on_noise_ || changes_seen_ >= changes_.size())) {
+    rests_on_noise_ = false;
     line_ = line_.ahead(then);
     line_.phase_variance += misfit * misfit;
     line_.rate_variance += std::pow(has_left ? kWorstCrystal : kWorstCrystal / 3, 2);
@@ -141,10 +152,11 @@ void ClockFit::follow(double count, double lead) {
   const double misfit = lead - line_.at(count);
   squares_ += (misfit * misfit - squares_) /
               static_cast<double>(std::clamp<std::size_t>(changes_seen_, 1, scatter_ > tick_ / 2 ? 32 : 6));
+  lag_ += (misfit - lag_) / 16;
   rests_on_noise_ = is_noisy() || (rests_on_noise_ && line_.phase_variance > kSurePhase * kSurePhase);
   line_.add(count, lead, variance());
   std::erase_if(words_, [&](const Point& each) { return each.count < next_.from - kLongestPeriod; });
-  if (is_even() && words_.size() < kMostWords) words_.push_back({count, lead});
+  if (!rests_on_noise_ && is_smooth() && words_.size() < kMostWords) words_.push_back({count, lead});
   off_still_ += (lead - still_phase_ - off_still_) / 4;
   has_crept_ = has_crept_ || is_noisy() || std::abs(off_still_) > 0.85 * tick_;
 }
@@ -153,6 +165,7 @@ std::optional<Nanos> ClockFit::follow_break(double count, double lead, double ho
   if (!break_) break_ = {.began = count, .was_quiet = !is_noisy()};
   Break& open = *break_;
   ++open.points;
+  open.has_leapt = open.has_leapt || rests_on_noise_ || std::ranges::max(changes_) > kRoundingMoves;
   open.leap = lead - line_.at(count);
   if (open.fresh_points == 0 || std::abs(lead - open.fresh.at(count)) > gate(open.fresh, count)) {
     open.fresh = {count, lead, line_.rate, variance(), 0, kWildestRate * kWildestRate};
@@ -172,9 +185,11 @@ std::optional<Nanos> ClockFit::follow_break(double count, double lead, double ho
   const bool has_turned =
       turn > kGateSigmas * std::sqrt(open.fresh.rate_variance) && turn * held > 1.6 * tick_;
   double step = open.misfits / open.fresh_points;
-  if (has_turned) {
+  // Timestamps that left the line with no leap have not stepped, however little they have turned.
+  if (has_turned || !open.has_leapt) {
     step = open.fresh.at(open.fresh_from) - line_.at(open.fresh_from);
-    if (std::abs(step) < 2 * kLeastGate + turn * (open.fresh_from - line_.count + kLongestPeriod)) step = 0;
+    const double by_turning = 2 * kLeastGate + turn * (open.fresh_from - line_.count + kLongestPeriod);
+    if (!open.has_leapt || std::abs(step) < by_turning) step = 0;
     line_ = open.fresh;
     has_crept_ = true;
   } else {
@@ -213,8 +228,13 @@ Nanos ClockFit::phase_at(Nanos count) const {
   return of_micros(phase);
 }
 
+// The variance holds only for a clock as steady as kWander says. The line lags behind any other, which shows
+// as a mean misfit that noise would not leave.
 Nanos ClockFit::bound() const {
-  return rests_on_noise_ ? of_micros(kBoundSigmas * std::sqrt(line_.phase_variance)) : 0ns;
+  if (!rests_on_noise_) return 0ns;
+  const double noise = std::sqrt(std::max(squares_ - lag_ * lag_, 0.0));
+  const double lag = std::abs(lag_) > std::max(kLeastLag, kMostLagByChance * noise) ? std::abs(lag_) : 0;
+  return of_micros(kBoundSigmas * std::sqrt(line_.phase_variance) + lag);
 }
 
 bool ClockFit::doubts() const {

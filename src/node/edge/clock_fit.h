@@ -68,6 +68,7 @@ class ClockFit {
   struct Break {
     double began = 0;
     bool was_quiet = false;
+    bool has_leapt = false;
     int points = 0;
     Line fresh;
     double fresh_from = 0;
@@ -79,7 +80,7 @@ class ClockFit {
   static double seconds(Nanos time) { return std::chrono::duration<double>(time).count(); }
 
   void measure_scatter(double count, double lead);
-  bool is_even() const;  // none of the last timestamps has leapt
+  bool is_smooth() const;  // the last timestamps' changes show nothing but rounding
   double gate(const Line& line, double count) const;
   double variance() const;
   void follow(double count, double lead);
@@ -94,6 +95,7 @@ class ClockFit {
   Line line_;
   double misfit_ = 0;  // the mean of the last few, and of the squares of more
   double squares_ = 0;
+  double lag_ = 0;       // a longer mean, which no break clears
   int strayed_for_ = 0;  // timestamps in a row, by about a tick; negative if below it
   std::optional<Break> break_;
   Span next_;

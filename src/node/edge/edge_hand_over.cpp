@@ -100,6 +100,7 @@ void StepBridge::inherit(const pb::InputHandOver& old) {
   first_error_ = numbering.first_error();
   unproven_until_ = Nanos{numbering.unproven_until()};
   is_noisy_ = numbering.is_noisy();
+  is_rounded_file_ = framed() && unproven_until_ > 0ns;  // no other picture needs a proof
   first_timestamp_ = numbering.first_timestamp();
   last_ticks_ = numbering.last_ticks();
   phase_ticks_ = numbering.phase_ticks();

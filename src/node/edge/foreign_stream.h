@@ -77,6 +77,7 @@ class ForeignStream final : public Input {
   bool creep(PlantTime now);
   const ClockFit& clock() const { return steps_.clock(); }
   bool is_vague() const { return steps_.is_vague(); }
+  bool is_rounded_file() const { return steps_.is_rounded_file(); }
   bool is_unsure() const { return is_unsure_; }  // its timestamps do not place that frame to a sample
 
   // Sound is resampled toward its due origin. The second is how much later it should play than it does.

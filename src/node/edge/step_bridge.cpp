@@ -25,6 +25,9 @@ constexpr std::uint32_t kOnTheMillisecond = 16;
 constexpr Nanos kFirstProof = 1500ms;
 constexpr Nanos kLaterProof = 6s;
 
+// A file's rounding comes round in a second. A camera that drifts by over 35 ppm has left it by this.
+constexpr Nanos kFilesProof = 2s;
+
 // With the bound between these, a stream stays as it was, so that its sound does not come and go.
 constexpr Nanos kSureWithin = 14us;
 constexpr Nanos kUnsureBeyond = 18us;
@@ -98,6 +101,9 @@ void StepBridge::begin(Piece& first) {
   fit_ = new_fit(*flow_, phase_ticks_);
   fit_.add(0ns, time_of(phase_ticks_), kSmallJumpsTrial);
   if (!framed() && !locked() && timestamp % kOnTheMillisecond != 0) unproven_until_ = kFirstProof;
+  // At other rates, rounding has so few values that it could hide a drift of many samples.
+  is_rounded_file_ = flow_->format.essence == Essence::video && !locked() && timestamp == 0 &&
+                     flow_->format.rate.den == 1001;
   locate(first);
   arrival_origin_ = first.punctual_origin;
   skew_ = first.skew;
@@ -372,6 +378,19 @@ bool StepBridge::follow(Piece& piece) {
   return follow_clock(piece) || overlaps || leaps;
 }
 
+// A file's first picture is at 0, which needs no rounding. While each later one is stamped with the nearest
+// millisecond to its count, that count is its time.
+Nanos StepBridge::unrounded(Nanos count, Nanos lead) {
+  if (!is_rounded_file_) return lead;
+  is_rounded_file_ = (count + lead) % kRounding == 0ns && abs(lead) < kRounding / 2 + 1us;
+  unproven_until_ = is_rounded_file_ ? kFilesProof : 0ns;
+  if (is_rounded_file_) return 0ns;
+  // It is no file, so the fit has no grounds for being as sure as it is.
+  fit_ = new_fit(*flow_, 0);
+  fit_.add(0ns, 0ns, kSmallJumpsTrial);
+  return lead;
+}
+
 // Gives the fit each frame's first timestamp, or some of the sound's. Returns whether they have stepped.
 bool StepBridge::follow_clock(Piece& piece) {
   const std::int64_t ticks = piece.place.ticks - phase_ticks_;
@@ -386,7 +405,8 @@ bool StepBridge::follow_clock(Piece& piece) {
   const Nanos holds = leap > kSmallJump && blur < leap / 8                       ? 0ns
                       : framed() && blur > leap / 3 && leap >= kLeastPictureStep ? kLongestBreak
                                                                                  : kSmallJumpsTrial;
-  const std::optional<Nanos> step = fit_.add(count, time_of(piece.place.ticks - first_error_) - count, holds);
+  const Nanos lead = unrounded(count, time_of(piece.place.ticks - first_error_) - count);
+  const std::optional<Nanos> step = fit_.add(count, lead, holds);
   const bool was_unproven = std::exchange(fitted_, count) < unproven_until_;
   is_noisy_ = fit_.bound() > (is_noisy_ ? kSureWithin : kUnsureBeyond);
   if (fit_.is_broken() && !floors_) {

@@ -108,6 +108,7 @@ class StepBridge {
 
   // Its timestamps do not yet place it to a sample: they are noisy, or too few.
   bool is_vague() const { return is_noisy_ || fitted_ < unproven_until_; }
+  bool is_rounded_file() const { return is_rounded_file_; }  // so its pictures are placed by their count
   const std::optional<Step>& last_step() const { return last_step_; }
 
   // That step may yet be undone, and nothing plays. Senders often drop a picture, so those after one are
@@ -182,6 +183,7 @@ class StepBridge {
   void locate(Piece& piece) const;
   void count_across_gap(Piece& piece) const;
   void find_creep(Piece& sound) const;
+  Nanos unrounded(Nanos count, Nanos lead);
   bool follow_clock(Piece& piece);
   bool judge_step(Piece& piece, Nanos size);
   bool follow_frames(Piece& piece);
@@ -216,6 +218,7 @@ class StepBridge {
   std::int64_t first_error_ = 0;  // of a locked picture that is on the grid but for rounding
   Nanos unproven_until_{0};
   bool is_noisy_ = false;
+  bool is_rounded_file_ = false;
   int frames_off_ = 0;  // in a row, far from `phase_ticks_`
   std::optional<Floors> floors_;
   std::optional<Verdict> verdict_;

@@ -11,7 +11,7 @@
 namespace fabric::scripted {
 namespace {
 
-enum class Evidence : std::uint8_t { epoch, reports };
+enum class Evidence : std::uint8_t { epoch, zero, reports };  // `zero` is an epoch at kBegin
 
 // Times are in seconds from kBegin.
 struct Drawn {
@@ -151,6 +151,8 @@ class Take : public Studio {
                            until(time, is_sound ? &Drawn::Event::sound_step : &Drawn::Event::picture_step);
     if (drawn_.evidence == Evidence::epoch)
       return scale_floor(epoch_ns(at(time + stepped)) + 1, clock_rate(essence), kNanosPerSecond);
+    if (drawn_.evidence == Evidence::zero)
+      return scale_floor((at(time + stepped) - kBegin).count() + 1, clock_rate(essence), kNanosPerSecond);
     const double own = time / (1 + (is_sound ? drawn_.sound_ppm : drawn_.picture_ppm) * 1e-6) + stepped;
     return (is_sound ? 7 : 1) * kRandom + std::llround(own * static_cast<double>(clock_rate(essence)));
   }
@@ -408,6 +410,41 @@ TEST(TrueTimes, ThroughOutages) {
   });
 }
 
+// As when a time daemon hunts.
+TEST(TrueTimes, OfASenderWhoseClockWanders) {
+  expect_true(sound, [](Drawn& drawn, Dice& dice) {
+    run_free(drawn, dice);
+    drawn.wander = dice.either_way(100e-6, 1e-3);
+  });
+}
+
+Outcome wander_with_jitter(std::uint64_t seed) {
+  Dice dice(seed);
+  Drawn drawn{.rate = dice.rate(), .seconds = 30, .picture_phase = dice.between(0, 0.016)};
+  run_free(drawn, dice);
+  drawn.wander = dice.either_way(100e-6, 1e-3);
+  drawn.picture_jitter = dice.between(5e-6, 60e-6);
+  return Take(drawn, seed).judge();
+}
+
+TEST(TrueTimes, OfAWanderingClockBehindJitterAreMutedBeforeTheyPartFar) {
+  for (int seed = 0; seed < drawn_seeds() / 30; ++seed)
+    EXPECT_LT(wander_with_jitter(seed).worst, 2.5) << seed;
+}
+
+TEST(TrueTimes, KnownIssueJitterHidesNoTurnOfAClock) {
+  const test::KnownIssue issue("they part");
+  EXPECT_EQ(wander_with_jitter(18).wrong, 0) << "they part";
+}
+
+TEST(TrueTimes, OfASenderWhoseClockWandersWildly) {
+  expect_true(only_truth, [](Drawn& drawn, Dice& dice) {
+    use_two_crystals(drawn, dice);
+    drawn.wander = dice.step(20e-6, 8e-3);
+    drawn.seconds = 30;
+  });
+}
+
 // Until they first step, such timestamps are those of a genlocked picture, whose sound has its own crystal.
 TEST(TrueTimes, OfACameraWithNoGenlockPartNoFurtherThanItsPicturesAreRounded) {
   for (const double ppm : {-100, -40, 40, 100}) {
@@ -418,14 +455,32 @@ TEST(TrueTimes, OfACameraWithNoGenlockPartNoFurtherThanItsPicturesAreRounded) {
   }
 }
 
+TEST(TrueTimes, OfAFileWithRoundedPicturesThatIsPlayedFromItsStart) {
+  for (const char* rate : {"29.97", "59.94"}) {
+    const Outcome found =
+        Take({.evidence = Evidence::zero, .rate = rate, .picture_rounded = true}, 1).judge();
+    EXPECT_LT(found.worst, 1) << rate;
+    EXPECT_EQ(found.needless + found.clicks + found.inexact, 0) << rate;
+  }
+}
+
+TEST(TrueTimes, OfACameraWhoseRoundedPicturesBeginLikeAFile) {
+  expect_true(only_truth, [](Drawn& drawn, Dice& dice) {
+    drawn = {.evidence = Evidence::zero, .rate = dice.between(0, 1) < 0.5 ? "29.97" : "59.94"};
+    drawn.picture_rounded = true;
+    drawn.picture_ppm = drawn.sound_ppm = dice.step(1e-6, 100e-6) * 1e6;
+  });
+}
+
 TEST(TrueTimes, KnownIssueRoundedPicturesWithNoReportsPlayWithTheirSound) {
   const test::KnownIssue issue("it is muted");
   EXPECT_EQ(Take({.rate = "29.97", .picture_rounded = true}, 1).judge().needless, 0) << "it is muted";
 }
 
-TEST(TrueTimes, KnownIssueAClockThatWandersFastKeepsLipSync) {
-  const test::KnownIssue issue("they part");
-  EXPECT_LT(Take({.picture_ppm = 30, .sound_ppm = 30, .wander = 500e-6}, 1).judge().worst, 2) << "they part";
+TEST(TrueTimes, AClockThatWandersFastKeepsLipSync) {
+  const Outcome found = Take({.picture_ppm = 30, .sound_ppm = 30, .wander = 500e-6}, 1).judge();
+  EXPECT_EQ(found.wrong, 0) << "by " << found.worst << " samples";
+  EXPECT_EQ(found.needless, 0);
 }
 
 TEST(SoundAlone, IsResampledToThePlantsClockWithNoClickOrMute) {
