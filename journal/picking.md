@@ -14,7 +14,7 @@ Only a node can say that it is ready, and only one frame may come of what they a
 | **The leader picks, and every replica carries both messages** | Chosen. It reads the clock after the last answer, so an answer that is held up delays the cut and cannot spoil it. A slow leader still delays it. |
 | The frame is a function of the nodes' offers | Any replica could then pick. But the last offer is the likeliest to be held up, and its frame has then passed. Its timing was tried ([the patch](../experiments/picking)), and failed twice as often at the same speed. |
 | Each replica picks, and nodes obey the earliest | Not built. Picks would differ, and only the nodes' reports could give the frame. |
-| A take with no pick cuts on its bound | Not built. A node that is cut off would cut on a frame that no answer gives. Now it waits, and is rescheduled. |
+| A take with no pick waits, and is rescheduled | Built first, since every cut is then on a frame that the log can know. It breaks P5, so a take now cuts on its bound, and its node's report gives the record that frame. |
 | **A salvo on one node is picked by that node** | Chosen. It needs no margin, and waits to see the frame whole. |
 
 A forecast is still quicker on a calm plant, where a pick would add a round trip. So a salvo is open only in doubt, or where its margins cost a frame and 8 ms more than a pick.
@@ -55,4 +55,5 @@ On seeds 1 and 2, for 20 s with half as many salvos, arming's medians were 87 an
 ## Limits
 
 A lone node that picks while nobody hears it is answered with the bound, and its next report puts the record right. If it dies first, the record says `resumed`, and the true frame is lost.
-A salvo with no pick does not cut until there is a leader. Its answer is then `unknown`.
+So it is for a node that misses the pick, cuts on the bound, and dies before it is heard.
+With no leader a salvo cuts on its bound, and its answer is `unknown`.
