@@ -51,6 +51,7 @@ On seeds 1 and 2, for 20 s with half as many salvos, arming's medians were 87 an
 - **That measured round trips would beat the plant file's.** They only move along the same curve. They are kept, since a file may overstate its delays by any amount.
 - **That the leader could give up on every node just before the bound.** A lone node 150 ms away had picked, and its word was still on the way.
 - **That a pick changes only a frame.** It also changes the order. With every take forced open, the seeded search found a cue passed on its own frame, a cue settled before the take that then went ahead of it, and a lost pick recorded as a cancel.
+- **That a late word of a pick need only correct the record.** With a cue between the pick and the bound, the log had the two in the wrong order, and put the earlier take back on air. The leader now reorders them.
 
 ## Limits
 
