@@ -75,3 +75,6 @@ A reader also found that a cut-off node did not fire an open take that it held, 
 
 Leaving it in, off by default, would have fixed its entries in a stored format before the design is settled. To bring it back, the first answer must say `replaced`, the meaning of a route's frame
 must be kept or changed openly, and the independent check must pass with every take forced open.
+[On 44 machines](where-the-time-goes-2.md) the same false answer came some hundreds of times, and the judge charged none, so it needs a rule for that first.
+
+Left to do besides: tell a client that its request is queued while the answer waits for its pick, and send hints and pushes as urgent messages.
