@@ -1187,3 +1187,25 @@ A model that wrote none of them read the changes up to 57e555e6. It ran nothing,
 | `kernel_forwarding` turns encryption off | No assertion changed, and a new case runs encrypted. |
 | the console's `Demo`, `Operations` and `Overrides` | As strict: the first no longer races with the lead, and the others follow the dialog's new list. |
 | CI's stages, labels and lanes | The same tests run in each build. |
+
+### Up to 1cedfdb8, and ddedd3f8
+
+Another model that wrote none of these read them, and CI's changes since 3cae6a0d. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| the [late picking of frames](picking.md) is reverted | Nothing of its looser judge is left. The judge, the linearizer, the models, the registry's tests and every seed are as at 57e555e6. |
+| `KnownIssue.saturated-host` | Stricter: it is added, and must fail on `clean_share`. Any size of miss satisfies it, but the run of 20 seeds bounds that. |
+| `SharedPort`: a renamed sender | It follows a documented change. After playing with no id, it is marked under its new id until it restarts, where it played at once. |
+| `NextGuest` | Stricter: the 36 cases are unchanged, and 36 more, whose first guest has no id, replace that known issue. Their last step pauses the other sender. |
+| simulator: a request may cross a third region | **Kinder** to the product, and changed after two tests failed. It models routed IP, and still needs a whole tie line for each hop. It assumes that such a route exists. Media is not affected. |
+| `Running`, `regions.EndToEnd`, `ReceiverFirst`, `durations.txt` | As strict or stricter: added checks, a renamed file, a shorter message and the order of starting. `AUserIsTheSameThroughAnyRegion` names its undo's region, as is now required. |
+| `TrueTimes`: a camera with rounded pictures | New, and **wider than P3**: unmarked sound may be 26 samples out, and one played frame is enough. The known issues state that drift, but this is an ordinary test. |
+| P3's text | It has lost the extra sample that is noted above, so the promise is one sample again. The tests did not follow: `TrueTimes` allows 1.5, and 2 in the first second. |
+| `TrueTimes`: a clock that wanders fast (ddedd3f8) | Stricter: the known issue is an ordinary test, with 1.5 samples for 2 after the first second, and no needless mute. |
+| `TrueTimes`: wander with jitter, wild wander, and files (ddedd3f8) | All new. With jitter, five seeds may be 2.5 samples out, which is **wider than P3**, and seed 18 is picked to show that known issue. That test, wild wander and the camera that begins like a file would pass if all were muted. |
+| `console.Demo` | Its assertions are as strict. It is **slightly looser** than is said above: a script now clicks "Kill the leader", so a hidden or covered button would pass. |
+| `stall_watch.cpp` counts nice time as idle | Stricter: fewer waits are put down to other programs, and so fewer are excused. |
+| `keep_awake.py` | No limit moved, but the machine is **kinder**: on a virtual machine, tests in lanes no longer meet a halted CPU's slow waking. A real drill with cancels counts any wait of over 3 ms as a hold-up, even one behind this loop. How often that happens was not measured. |
+| `Lanes.cmake` | A sanitized plant has 6 CPUs for 3, which is kinder. Release lanes are unchanged. |
+| `.ci/run` | Every suite still runs once in release, since its two stages take `simulated` and all the rest. The sanitizers' stage is split into `glue` and `unit`, with the same tests. A pause of 20 s comes first, and the summary now names skipped tests. |
