@@ -4,7 +4,9 @@
 
 0.9.0 is [the set-aside work](merging-the-set-aside-work.md), a124d363, with 0.8.0's fixes. It was to play `match-day` with no broken promise, on at most 1.1 times the cores of a124d363.
 
-**It does, but more of its takes missed their frame, and the cause was not found.** Its median was 9.12 cores against 9.10, and its mean 1.04 times as high. The three pairs gave 1.01, 1.13 and 1.00,
+[The latest runs](#again-at-e843fb96) are of e843fb96. The first were of 29b4201c, which the tables call 0.9.0.
+
+**29b4201c does, but more of its takes missed their frame, and the cause was not found.** Its median was 9.12 cores against 9.10, and its mean 1.04 times as high. The three pairs gave 1.01, 1.13 and 1.00,
 and a124d363's own runs differ by 19%, so a cost of a tenth is not ruled out.
 
 | Three runs each | a124d363 | 0.9.0 |
@@ -86,3 +88,56 @@ The nodes made about 4,300 syncs in the calm `match-day`, beside the log's 7,800
 No frame was misaligned in the starved runs either, but one rescheduled take needed 18.5 s. The reasons behind `unfounded_refusal` were not read. [On 44 machines](where-the-time-goes.md#what-the-merge-cost) it came from the rule against floods.
 
 The next step is to run a124d363 and both of these variants in turn, with the syncs timed, on a machine that shows the misses.
+
+## Again at e843fb96
+
+Since 29b4201c the release has gained hedged requests, quicker failover, the shedding of outputs, users and regions. So e843fb96 ran in turn with a124d363, by [the same method](#beside-a124d363),
+on another such machine, with seeds 931181 to 931183 in order. Each build played the three drills, and then the other did. `squeezed` was not run, and syncs were not timed.
+
+**Two calm pairs meet the aim, and the third cannot tell.** The calm pairs broke no promise, on 1.08 and 0.94 times the cores. The host starved e843fb96's third turn, which the judge failed, on 2.06 times the cores.
+With that run the medians are 9.37 and 7.96 cores, or 1.18 times. a124d363's own runs differ by 15%, so a cost of a tenth is still not ruled out.
+
+No run is left out, and no report has a misaligned frame. The columns are as above.
+
+| Drill | Build | Withheld, s | Cores | MiB | Clean, % | Big salvos | Small salvos | Singles | Rescheduled | Split | The judge |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `match-day --seconds 30` | a124d363 | 0.3 | 8.65 | 4780 2030 | 100 | 0/15 46.5 55.0 55.0 | 0/1000 27.3 46.5 58.2 | 0/1440 21.3 38.2 48.9 | 0/0 | 0 | passed |
+| | a124d363 | 0.3 | 7.96 | 4695 1976 | 100 | 0/15 46.4 52.9 52.9 | 0/1016 27.7 46.7 50.8 | 0/1444 21.0 38.8 48.8 | 0/0 | 0 | passed |
+| | a124d363 | 0.5 | 7.54 | 4704 1977 | 100 | 0/15 41.9 50.5 50.5 | 0/1025 27.2 47.8 50.0 | 0/1467 20.7 37.7 49.0 | 0/0 | 0 | passed |
+| | e843fb96 | 0.7 | 9.37 | 5193 2253 | 99.99930 | 0/15 39.0 53.6 53.6 | 1/1000 28.7 47.8 52.7 | 0/1440 21.1 36.6 57.5 | 0/1 65.2 65.2 65.2 | 0 | passed |
+| | e843fb96 | 0.3 | 7.46 | 4800 2068 | 100 | 0/15 39.9 51.6 51.6 | 2/1016 27.9 46.9 60.1 | 2/1446 20.9 37.3 42.2 | 0/4 61.9 74.4 74.4 | 0 | passed |
+| | e843fb96 | 370.2 | 15.52 | 7100 3673 | 69.35 | 8/15 46.5 144.1 144.1 | 491/1025 29.8 1176.5 2225.8 | 656/1468 23.2 1068.3 4848.6 | 72/275 4027.4 8816.9 9137.9 | 20 | failed muted replaced_late unasked |
+| `leader-killed` | a124d363 | 0.3 | 9.25 | 4693 1951 | 100 | 0/6 80.3 92.0 92.0 | 0/1017 28.7 53.0 74.9 | 0/1514 21.6 43.1 88.5 | 0/0 | 0 | passed |
+| | a124d363 | 0.2 | 8.63 | 4750 1996 | 100 | 0/6 82.5 95.9 95.9 | 0/1046 28.0 66.0 129.2 | 0/1494 21.8 65.1 187.2 | 0/0 | 0 | passed |
+| | a124d363 | 2.9 | 8.14 | 4643 1906 | 100 | 0/6 68.5 94.3 94.3 | 0/1043 28.6 62.5 84.4 | 1/1524 22.9 49.0 96.2 | 0/1 49.4 49.4 49.4 | 0 | passed |
+| | e843fb96 | 0.3 | 9.78 | 4699 1956 | 100 | 0/6 85.6 97.6 97.6 | 0/1017 28.6 60.3 79.5 | 1/1515 22.9 43.3 85.6 | 0/1 92.9 92.9 92.9 | 0 | passed |
+| | e843fb96 | 0.3 | 8.96 | 4738 1971 | 100 | 0/6 92.6 106.4 106.4 | 1/1046 27.9 58.8 88.6 | 1/1493 22.9 45.6 76.8 | 0/2 54.2 77.6 77.6 | 0 | passed |
+| | e843fb96 | about 400 | | | | | | | | | no readable report |
+| `leader-frozen` | a124d363 | 0.3 | 9.24 | 4722 1998 | 100 | 1/6 126.8 254.3 254.3 | 4/1017 29.6 232.8 252.0 | 8/1514 22.3 229.5 234.8 | 0/13 77.8 294.8 294.8 | 0 | passed |
+| | a124d363 | 0.3 | 9.07 | 4840 2072 | 100 | 1/6 135.2 244.6 244.6 | 0/1046 27.8 234.8 247.4 | 0/1494 21.7 229.6 236.8 | 0/1 294.7 294.7 294.7 | 0 | passed |
+| | a124d363 | 2.7 | 8.99 | 4875 2103 | 100 | 0/6 185.5 255.4 255.4 | 23/1043 30.9 239.4 261.6 | 40/1525 24.0 232.3 257.3 | 4/61 183.0 368.1 368.1 | 4 | passed |
+| | e843fb96 | 0.2 | 9.26 | 4805 2058 | 100 | 0/6 121.0 132.5 132.5 | 0/1017 29.0 87.8 123.1 | 1/1515 23.5 59.1 124.2 | 0/1 73.3 73.3 73.3 | 0 | passed |
+| | e843fb96 | 0.2 | 8.38 | 4889 2123 | 100 | 0/6 158.8 170.3 170.3 | 0/1046 28.8 115.6 160.9 | 0/1493 21.2 81.5 145.3 | 0/0 | 0 | passed |
+| | e843fb96 | 141.6 | 19.79 | 6748 3337 | 90.14 | 3/6 331.4 2204.5 2204.5 | 399/1043 1000.2 3720.3 4724.9 | 702/1525 853.9 3698.8 4489.6 | 79/808 2278.0 5608.1 6295.8 | 55 | failed lost_frames |
+
+The calm runs miss the aims for take time, except that no big salvo fails when the leader is struck.
+
+| Calm runs | Aim, ms | a124d363 | e843fb96 |
+|---|---|---|---|
+| `match-day`: big salvos' p99 | 46 | 51 to 55 | 52 to 54 |
+| singles' p99 | 33 | 38 to 39 | 37 |
+| `leader-killed`: the slowest take | 100 | 92 to 187 | 98 to 106 |
+| `leader-frozen`: the slowest take | 100 | 295 to 368 | 133 to 170 |
+
+Far fewer takes missed than in 29b4201c. That does not show a fix, since 29b4201c too missed few or none in the calm runs of its second machine.
+
+### The starved runs
+
+The machine's CPUs waited 908 s for the host's during e843fb96's third turn, 6 s during a124d363's just before it, and about 1 s in each other turn. a124d363 was never starved, so these runs compare nothing.
+
+- `match-day` had 17,366 `muted`, 19 `unasked` and 3 `replaced_late`. The first `muted` was a shed output. 1,720,003 frames were shed, 1,427,374 late and 374,825 skipped.
+  **359 frames were counted as `wrong_source`.** That fits [a registry too busy to answer lookups](bugs/judge-lacks-a-collapsed-registrys-word.md), but `unasked` can hide a real fault, and these were not traced.
+- `leader-killed` left a report that was not JSON, probably an empty one because each drill was stopped after 65 s. Its exit code was not kept. Its time withheld is what the other two leave of the 908 s.
+- `leader-frozen` had 73 `lost_frames`, with 411,236 frames late.
+
+The runs' folders were not kept.
