@@ -1204,7 +1204,7 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | P3's text | It has lost the extra sample that is noted above, so the promise is one sample again. The tests did not follow: `TrueTimes` allows 1.5, and 2 in the first second. |
 | `TrueTimes`: a clock that wanders fast (ddedd3f8) | Stricter: the known issue is an ordinary test, with 1.5 samples for 2 after the first second, and no needless mute. |
 | `TrueTimes`: wander with jitter, wild wander, and files (ddedd3f8) | All new. With jitter, five seeds may be 2.5 samples out, which is **wider than P3**, and seed 18 is picked to show that known issue. That test, wild wander and the camera that begins like a file would pass if all were muted. |
-| `console.Demo` | Its assertions are as strict. It is **slightly looser** than is said above: a script now clicks "Kill the leader", so a hidden or covered button would pass. |
+| `console.Demo` | Its assertions are as strict. It is **slightly looser** than is said above: a script now clicks "Kill the leader", so a hidden or covered button would pass. It has since been made to require that the button is in sight. |
 | `stall_watch.cpp` counts nice time as idle | Stricter: fewer waits are put down to other programs, and so fewer are excused. |
 | `keep_awake.py` | No limit moved, but the machine is **kinder**: on a virtual machine, tests in lanes no longer meet a halted CPU's slow waking. A real drill with cancels counts any wait of over 3 ms as a hold-up, even one behind this loop. How often that happens was not measured. |
 | `Lanes.cmake` | A sanitized plant has 6 CPUs for 3, which is kinder. Release lanes are unchanged. |

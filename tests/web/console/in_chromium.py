@@ -299,6 +299,7 @@ class Demo(WithConsole):
         self.page.type("4")
         self.page.see(".alarms", "Protection lost")
 
+        self.assertTrue(self.page.is_in_sight(".banner button"))
         leader = self.kill_the_leader()
         self.page.see(".alarms", f"Process not answering{leader}")
         self.page.click(".banner button", "Step a clock")
