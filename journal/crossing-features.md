@@ -56,3 +56,9 @@ A seed costs about 0.45 s of CPU.
 | `mislabelled`: the judge never saw one change of offset | 1 | `KnownIssue.unseen-change-of-offset` |
 
 Two seeds of a search of the recovery themes alone gave a cue's frame one late. That was fixed after this run.
+
+## With users, venues, shedding and control by the links
+
+Of 20,000 seeds from 1799583000000000, 43 failed, where 36 of another 20,000 had before those came. None was misaligned, falsely live or lost.
+The charges were 21 of lost frames, 10 of protection not restored, 6 of not healing, 3 of muting, 2 of unfounded refusals and 1 of a split salvo. None was traced.
+The last three are kept as known issues. Two of them fail at d679f30e too, and the refusal for a full link, seed 1799583000009850, does not.
