@@ -104,6 +104,9 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
     return withdrawn(state_of(answer.json, route)) ||
            (!immediate && field(answer.json.at("routes").at(route), "unchanged") == true);
   });
+  const bool replaced = std::ranges::any_of(salvo.accepted, [&](const Answer& answer) {
+    return field(answer.json.at("routes").at(route), "replaced") == true;
+  });
   // One that yields is wanted only once the log holds that a node, unaware of the lock, fired it on its
   // frame.
   TrueTime wanted_by = std::max(due + kClockSlack, first.until);
@@ -125,8 +128,8 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
       continue;
     auto& [takes, steps] = levels[{id, level}];
     const std::size_t take = takes.size();
-    takes.push_back(
-        {source, first_frame_due(named, destination.rate, destination.link_offset), immediate, named});
+    takes.push_back({source, first_frame_due(named, destination.rate, destination.link_offset), immediate,
+                     named, replaced || ended != salvo.accepted.end()});
     steps.push_back({Step::Kind::commit, salvo.sent, first.until, take});
     if (!immediate) steps.push_back({Step::Kind::come_due, due - kClockSlack, wanted_by, take});
     if (ended != salvo.accepted.end()) {

@@ -12,6 +12,7 @@ struct State {
   std::vector<bool> done;          // by step
   std::vector<Standing> standing;  // by take
   std::vector<std::size_t> order;  // of the committed takes: by place, instant and commit
+  std::vector<std::size_t> along;  // by take: the one whose place it has
 
   auto operator<=>(const State&) const = default;
 };
@@ -23,7 +24,10 @@ class Search {
       : first_source_(first_source), takes_(takes), steps_(steps) {}
 
   const Step* run() {
-    std::vector<State> open{{std::vector<bool>(steps_.size()), std::vector<Standing>(takes_.size()), {}}};
+    std::vector<State> open{{std::vector<bool>(steps_.size()),
+                             std::vector<Standing>(takes_.size()),
+                             {},
+                             std::vector<std::size_t>(takes_.size())}};
     const Step* stuck = nullptr;
     while (!open.empty()) {
       const State state = std::move(open.back());
@@ -58,25 +62,35 @@ class Search {
     return last == state.order.rend() ? first_source_ : takes_[*last].source;
   }
 
-  bool commit(std::size_t index, State& state) const {
+  bool may_take_over(const Step& step, std::size_t other) const {
+    return takes_[other].unplayed && std::ranges::any_of(steps_, [&](const Step& each) {
+             return each.kind == Step::Kind::commit && each.take == other && step.from < each.until;
+           });
+  }
+
+  bool commit(const Step& step, State& state) const {
+    const std::size_t index = step.take;
     const LevelTake& take = takes_[index];
-    const auto later = std::ranges::find_if(state.order, [&](std::size_t at) {
-      const LevelTake& other = takes_[at];
+    auto later = std::ranges::find_if(state.order, [&](std::size_t at) {
+      const LevelTake& other = takes_[state.along[at]];
       if (other.place != take.place) return other.place > take.place;
       return other.instant > take.instant && !(other.immediate && take.immediate);
     });
-    const auto overrides = [&](std::size_t other) {
-      return takes_[other].immediate && state.standing[other] == Standing::wanted;
-    };
-    if (take.immediate && std::any_of(later, state.order.end(), overrides)) return false;
+    for (auto other = later; take.immediate && other != state.order.end(); ++other) {
+      if (!takes_[*other].immediate || state.standing[*other] != Standing::wanted) continue;
+      if (!may_take_over(step, *other)) return false;
+      state.along[*other] = index;
+      std::rotate(later++, other, other + 1);
+    }
     state.order.insert(later, index);
+    state.along[index] = index;
     state.standing[index] = take.immediate ? Standing::wanted : Standing::waiting;
     return true;
   }
 
   bool apply(const Step& step, State& state) const {
     if (step.kind == Step::Kind::read) return wanted(state) == step.source;
-    if (step.kind == Step::Kind::commit) return commit(step.take, state);
+    if (step.kind == Step::Kind::commit) return commit(step, state);
     Standing& standing = state.standing[step.take];
     if (standing == Standing::absent) return false;
     standing = std::max(standing, step.kind == Step::Kind::withdraw ? Standing::withdrawn : Standing::wanted);

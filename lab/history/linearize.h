@@ -12,7 +12,8 @@ struct LevelTake {
   std::string source;
   FrameNumber place;  // the frame first named
   bool immediate = false;
-  PlantTime instant;  // of its salvo
+  PlantTime instant;      // of its salvo
+  bool unplayed = false;  // an answer said that it was replaced or withdrawn
 };
 
 // Each takes effect at one instant from `from` to `until`.
@@ -33,8 +34,8 @@ struct Step {
 
 // The model: the wanted source is that of the take with the latest place, and on one frame of the later
 // instant, and then commit. Immediate takes of one frame go by commit alone. No immediate take is placed
-// before an immediate one that was committed earlier. Returns null, or the step at which every order was
-// stuck.
+// before an immediate one that was committed earlier, but it may take an unplayed one along, if it was sent
+// before that was answered. Returns null, or the step at which every order was stuck.
 const Step* find_unexplained(const std::string& first_source, const std::vector<LevelTake>& takes,
                              const std::vector<Step>& steps);
 

@@ -22,6 +22,11 @@ class AcceptedTakes {
  public:
   AcceptedTakes(std::span<Take* const> timeline, const Tape& tape) {
     for (const Take* take : timeline) {
+      // It then has the place of the one that took over, which comes after it.
+      const auto took_over = [&](const Take* other) {
+        return !other->named.empty() && other->planned < take->planned && !other->precedes(*take);
+      };
+      if (take->replaced && std::ranges::any_of(timeline, took_over)) continue;
       if (take->state == Take::State::accepted && !take->named.empty() && !take->salvo->may_be_cancelled() &&
           !tape.runs().empty())
         entries_.push_back({take, take->planned, tape.due(take->planned)});

@@ -102,7 +102,11 @@ bool Take::rejected() const { return state == State::rejected || salvo->all_atte
 
 bool Take::precedes(const Take& other) const {
   if (named.empty() || other.named.empty()) return false;
-  if (planned != other.planned) return planned < other.planned;
+  // Of two that were asked for at once and were under way together, the later may take the destination over
+  // before the other has a frame. The record must then say that the other never played.
+  const bool took_over = other.replaced && !salvo->asked_frame && !other.salvo->asked_frame &&
+                         salvo->due < other.salvo->acknowledged && other.salvo->due < salvo->acknowledged;
+  if (planned != other.planned) return planned < other.planned && !took_over;
   if (salvo->frame != other.salvo->frame && (salvo->asked_frame || other.salvo->asked_frame))
     return salvo->frame < other.salvo->frame;
   return salvo->acknowledged < other.salvo->due;
@@ -366,7 +370,13 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     if (!rescheduled && grid.was_first_due_at(named, instant) &&
         (exchange.due <= offset_learned_[*take.destination] || state == Take::State::cancelled))
       named = planned;
-    if (named < planned || (named != planned && !rescheduled)) unexplained_frames_.emplace_back(&take, named);
+    // A pick that the log lacked is within the entry's bounds, and the record says so.
+    constexpr Nanos kWidestBounds = 1500ms;
+    const bool was_picked = rescheduled && !salvo.asked_frame &&
+                            (planned - named) * grid.period() <= kWidestBounds &&
+                            text(field(routes[i], "reason")).find("was picked") != std::string_view::npos;
+    if ((named < planned && !was_picked) || (named != planned && !rescheduled))
+      unexplained_frames_.emplace_back(&take, named);
     name_frame(take, planned);
     name_frame(take, named);
     if (named != planned) take.why_rescheduled = text(field(routes[i], "reason"));

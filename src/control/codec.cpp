@@ -27,7 +27,11 @@ Take decode(const pb::Take& take) {
           .notice = static_cast<std::uint16_t>(take.notice()),
           .awaited = take.awaited() & kAllLevels,
           .route = take.route(),
-          .tags = fabric::decode(take.tags())};
+          .tags = fabric::decode(take.tags()),
+          .opens = decode_time(take.opens()),
+          .instant = decode_time(take.instant()),
+          .alone = take.alone(),
+          .early = take.early()};
 }
 
 using Numbers = google::protobuf::RepeatedField<std::uint32_t>;
@@ -294,6 +298,10 @@ void encode(const Take& take, pb::Take& out) {
   out.set_notice(take.notice);
   out.set_awaited(take.awaited);
   encode(take.tags, *out.mutable_tags());
+  out.set_opens(epoch_ns(take.opens));
+  out.set_instant(epoch_ns(take.instant));
+  out.set_alone(take.alone);
+  out.set_early(take.early);
 }
 
 void encode(const Withdrawal& withdrawal, pb::Withdrawal& out) {

@@ -55,6 +55,15 @@ struct Take {
 
   StreamTags tags;  // the streams that `flows` mean
 
+  // An open take's entry only bounds its frame, by this instant and `frame`. It cuts on the one that is
+  // picked, and is open until the log holds that (docs/salvo-protocol.md).
+  PlantTime opens;
+  PlantTime instant;   // of a cue that an open take may pass; at a node, also that of a pick
+  bool alone = false;  // its salvo has one node, which picks for itself
+  bool early = false;  // a pick has given it `frame`, and its own salvo's record may have another
+
+  bool is_open() const { return opens != PlantTime{}; }
+  bool awaits_pick() const { return is_open() && !early; }
   bool was_named_soon() const { return immediate || repair || reschedules > 0; }  // by the leader
 };
 
@@ -139,6 +148,30 @@ inline void fold(Timeline& timeline, const Take& take, PlantTime due) {
   timeline.cut = cut_after(timeline.cut, due);
 }
 
+// Gives a take the instant that was picked, and its frame for that, unless it has an earlier one. Takes that
+// were asked for at once keep their order, so any before it come along, and it takes their levels over. They
+// pass the cues for later instants. So whichever order picks come in, a node and the log end with the same
+// timeline. `moved` is called for each of those others.
+template <class Moved>
+void bring_forward(Timeline& timeline, Revision entry, PlantTime time, FrameNumber frame, Moved moved) {
+  const auto own = std::ranges::find(timeline.takes, entry, &Take::entry);
+  if (own == timeline.takes.end() || own->place < frame) return;
+  const auto is_later_cue = [&](const Take& take) {
+    return !take.immediate && (take.place > frame || (take.place == frame && take.instant > time));
+  };
+  for (auto take = timeline.takes.begin(); take <= own; ++take) {
+    if (!take->immediate || (take != own && take->place <= frame)) continue;
+    if (take->place > frame) take->place = take->frame = frame;
+    if (take != own) {
+      take->early = true;
+      moved(*take);
+    }
+    auto to = take;
+    while (to != timeline.takes.begin() && is_later_cue(to[-1])) --to;
+    std::rotate(to, take, take + 1);
+  }
+}
+
 // Leaves in `changes` only the levels that `later` does not set.
 inline void strike_out(Flows& changes, const Flows& later) {
   for (std::size_t level = 0; level < changes.size(); ++level) {
@@ -178,5 +211,13 @@ inline PlantTime due_at(const Destination& destination, FrameNumber frame) {
 inline FrameNumber first_due(const Destination& destination, PlantTime time) {
   return destination.times().first_due(time);
 }
+
+// The earliest instant that a salvo may name, if this destination is to cut no sooner than `time`.
+inline PlantTime instant_for(const Destination& destination, PlantTime time) {
+  return due_at(destination, first_due(destination, time) - 1) + 1ns;
+}
+
+// The first frame at that rate which starts no sooner.
+inline FrameNumber frame_from(PlantTime time, Rate rate) { return frame_at(time - 1ns, rate) + 1; }
 
 }  // namespace fabric

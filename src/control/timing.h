@@ -60,6 +60,13 @@ inline constexpr Nanos kArmingAll = 1200ms;
 // stall takes a link down too, and an operator's next take must not wait long behind this one.
 inline constexpr Nanos kPathPatience = 500ms;
 
+// Open salvos. One waits for its nodes as long as an armed one does.
+inline constexpr Nanos kReadyRepeat = 20ms;  // at first, and then doubled: a frame, which is all a loss costs
+inline constexpr Nanos kLastCall = 30ms;     // for a message about its bound, beyond the way
+inline constexpr Nanos kLongestOpen = 1500ms;  // its answer waits, and must come well within kRequestLife
+// A pick costs a second entry, so a forecast stands unless its margins are this much wider than a pick's.
+inline constexpr Nanos kWorthPicking = 8ms;
+
 // Doubt of a forecast. Trouble within kSpell is one event, and a second event shows that it is no accident.
 inline constexpr Nanos kSpell = 1s;
 inline constexpr Nanos kBriefDoubt = 5s;

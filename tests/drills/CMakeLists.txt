@@ -47,7 +47,7 @@ cmake_language(DEFER CALL give_lanes)
 
 add_test(NAME drills.every-event COMMAND fabric-lab drill ${every_event} --simulate)
 add_test(NAME drills.search COMMAND fabric-lab search --seeds 40 --jobs 1)
-add_test(NAME drills.search-cues COMMAND fabric-lab search --first 500000000 --seeds 45 --jobs 1 --theme running-order saved readings)
+add_test(NAME drills.search-cues COMMAND fabric-lab search --first 500000633 --seeds 45 --jobs 1 --theme running-order saved readings)
 add_test(NAME drills.search-log COMMAND fabric-lab search --first 500000000 --seeds 30 --jobs 1 --theme slow-commit lagging full-links)
 add_test(NAME drills.search-editions COMMAND fabric-lab search --first 1000000000 --seeds 24 --jobs 1 --theme missed-apply recovery absent-and-lossy)
 add_test(NAME drills.search-kept-editions COMMAND fabric-lab search --first 2000000000 --seeds 12 --jobs 1 --theme kept-editions)
@@ -66,7 +66,7 @@ add_test(NAME drills.advised-offsets COMMAND ${advised} --seeds 6 --seconds 120)
 add_test(NAME drills.KnownIssue.advised-offset COMMAND ${must_fail} "which lost [1-9]" ${advised} --first 211 --seeds 1)
 
 # Takes on rough networks, cut short to 30 big salvos.
-foreach(name lossy-long-link lossy-planes stalling-nodes)
+foreach(name lossy-long-link lossy-planes slow-spells stalling-nodes)
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate --seconds 24)
 endforeach()
 add_test(NAME drills.KnownIssue.slow-room

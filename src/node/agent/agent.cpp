@@ -37,6 +37,7 @@ void Agent::take_edition(LocalTime now, const Plant& plant) {
   phases_.forget_flows();
   arrivals_.forget_flows();
   armed_.forget();
+  open_.forget_removed(plant);
   plant_ = &plant;
   channel_.take_edition(plant);
   contacts_.take_edition(plant);
@@ -139,6 +140,9 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
     if (on_head_start) on_head_start(now, control->head_start());
   } else if (control->has_hint() && dated_) {
     on_hint(clock_.plant_time(now), from, control->hint());
+  } else if (control->has_pick() && dated_ && era_.epoch >= asked_epoch_) {
+    open_.on_pick(control->pick());
+    hold_picks(clock_.plant_time(now));
   } else if (control->has_push() && dated_) {
     pushes_.add(from, control->push());
     take_in_pushes(now);
@@ -231,6 +235,13 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   if (watcher_ != nullptr) watcher_->on_loans();
 }
 
+void Agent::hold_picks(PlantTime now) {
+  for (const auto& [destination, key, time] : open_.take_picks()) {
+    crosspoints_[slots_[destination]].pick(key, time, now);
+    refresh(slots_[destination]);
+  }
+}
+
 void Agent::refresh_later(std::uint32_t slot) {
   if (!std::exchange(lines_[slot].put_off, true)) to_refresh_.push_back(slot);
 }
@@ -276,6 +287,12 @@ LocalTime Agent::poll(LocalTime now) {
   take_in_pushes(now);
   work_ = 0;
   if (clock_.locked()) armed_.poll(clock_.plant_time(now));
+  Nanos rest = timing::kReportPeriod;
+  // What it has told a later epoch that it holds must stay true, and it speaks only for all its destinations.
+  if (clock_.locked() && era_.epoch >= asked_epoch_) {
+    rest = open_.poll(clock_.plant_time(now), set_aside_.empty() ? revision_ : understood_.first);
+    hold_picks(clock_.plant_time(now));
+  }
   activations_.expire(now);
   if (!locked_ && clock_.locked()) {
     locked_ = true;
@@ -283,7 +300,7 @@ LocalTime Agent::poll(LocalTime now) {
   }
 
   if (clock_.locked()) phases_.poll(clock_.plant_time(now));
-  const LocalTime next = send_reports(now);
+  const LocalTime next = std::min(send_reports(now), now + rest);
   aired_.poll(contacts_.clock().now());
   return pushes_.empty() ? next : now;
 }

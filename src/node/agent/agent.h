@@ -15,6 +15,7 @@
 #include "node/agent/headings.h"
 #include "node/agent/lost_frames.h"
 #include "node/agent/new_frames.h"
+#include "node/agent/open_salvos.h"
 #include "node/agent/phase_log.h"
 #include "node/agent/pushes.h"
 
@@ -133,6 +134,7 @@ class Agent final : public Switcher {
   bool is_sound(DestinationId destination, const Flows& flows) const;
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
   void on_hint(PlantTime now, ProcessId from, const pb::Hint& hint);
+  void hold_picks(PlantTime now);
   void refresh(std::size_t slot);
   void refresh_later(std::uint32_t slot);
   void refresh_put_off();
@@ -182,6 +184,7 @@ class Agent final : public Switcher {
   PhaseLog phases_{media_};
   Arrivals arrivals_{media_};
   ArmedSalvos armed_{media_, channel_};
+  OpenSalvos open_{plant_, media_, channel_, std::bind_front(&Agent::crosspoint, this)};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
   std::vector<Reported> reported_;

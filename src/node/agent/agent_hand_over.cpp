@@ -19,6 +19,7 @@ void Crosspoint::write_hand_over(pb::OutputHandOver& out) const {
     append_flows(*to.mutable_to(), run.to);
     to.set_frame(run.frame.value);
     to.set_due(epoch_ns(run.due));
+    if (run.held_frame) to.set_held_frame(run.held_frame->value);
   };
   encode(id_, timeline_, *out.mutable_timeline());
   for (std::size_t i = 0; i < timeline_.takes.size(); ++i)
@@ -48,6 +49,7 @@ void Crosspoint::inherit(const pb::OutputHandOver& old) {
     run.to = decode_flows(from.to());
     run.frame = {from.frame()};
     run.due = decode_time(from.due());
+    if (from.has_held_frame()) run.held_frame = FrameNumber{from.held_frame()};
     return run;
   };
   timeline_ = decode(old.timeline());
@@ -172,6 +174,7 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
   revision_ = old.revision();
   if (revision_ > 0 && clock_.locked()) dated_ = clock_.founded();
   set_aside_.clear();
+  open_.forget();
   pushes_.begin_again();  // what it has taken in of one is about to be overwritten
   sitting_ = old.sitting();
   for (const pb::Setting& setting : old.settings()) keep(setting, setting.term());
@@ -184,6 +187,7 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
     const pb::OutputHandOver& output = old.outputs(static_cast<int>(slot));
     crosspoints_[slot].inherit(output);
+    open_.note({}, crosspoints_[slot], 0, {});
     Line& line = lines_[slot];
     line.last_frame = {output.last_frame()};
     line.mark = static_cast<Mark>(output.mark());

@@ -27,6 +27,9 @@ bool Agent::take_in(PlantTime now, Pushes::Waiting& waiting) {
     // Another replica's copy can only vouch for a frame.
     if (push.revision() <= revision_ && awaiting_vouching_ == 0) return true;
     headings_.note(push.salvos());
+    for (const pb::Heading& each : push.salvos()) {
+      if (open_.has(each.key()) && push.revision() > revision_) headings_.replace(each);  // for its frame
+    }
   } else {
     waiting.first_notice = false;  // another salvo's hint may have come since
   }
@@ -71,7 +74,10 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
     }
     if (!lines_[slot].has_played) aired_.recall(plant_->destinations[destination], *timeline);
     timeline->term = waiting.push.term();
+    const Revision had = crosspoint.timeline().revision;
     crosspoint.update(std::move(*timeline), now);
+    open_.note(now, crosspoint, had, waiting.push.term());
+    hold_picks(now);
     if (const auto aside = set_aside_.find(destination);
         aside != set_aside_.end() && aside->second <= message.revision())
       set_aside_.erase(aside);
@@ -83,7 +89,7 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
   if (!waiting.first_notice) return true;
   const auto& takes = crosspoint.timeline().takes;
   if (const auto take = std::ranges::find(takes, waiting.push.salvo(), &Take::key); take != takes.end())
-    arrivals_.await(destination, take->flows, take->frame);
+    arrivals_.await(destination, take->flows, crosspoint.soonest(*take));
   return true;
 }
 

@@ -18,6 +18,16 @@ Levels levels_of(const Take& take) {
   return levels;
 }
 
+// An open take keeps the instant that was picked, to hold it again in the next timeline.
+void hold_pick(Timeline& timeline, SalvoKey key, PlantTime time, FrameNumber frame) {
+  const auto take = std::ranges::find(timeline.takes, key, &Take::key);
+  if (take == timeline.takes.end() || !take->is_open()) return;
+  take->early = true;
+  take->late = false;
+  if (frame <= take->place) take->instant = time;
+  bring_forward(timeline, take->entry, time, frame, [&](Take& earlier) { earlier.instant = time; });
+}
+
 }  // namespace
 
 Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& media, TakeCounts& counts)
@@ -29,7 +39,30 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
 
 void Crosspoint::update(Timeline timeline, PlantTime now) {
   if (timeline.revision <= timeline_.revision) return;
+  for (const Take& held : std::span(timeline_.takes.data(), runs_.size())) {
+    if (held.is_open() && held.instant != PlantTime{})
+      hold_pick(timeline, held.key, held.instant, held.place);
+  }
+  replace_timeline(std::move(timeline), now);
+}
 
+void Crosspoint::pick(SalvoKey key, PlantTime time, PlantTime now) {
+  Timeline timeline = timeline_;
+  hold_pick(timeline, key, time, first_due(spec_, time));
+  replace_timeline(std::move(timeline), now);
+}
+
+const Take* Crosspoint::find_open(SalvoKey key) const {
+  const std::span takes(timeline_.takes.data(), runs_.size());
+  const auto take = std::ranges::find(takes, key, &Take::key);
+  return take != takes.end() && take->is_open() ? &*take : nullptr;
+}
+
+FrameNumber Crosspoint::soonest(const Take& take) const {
+  return take.awaits_pick() ? std::min(first_due(spec_, take.opens), take.frame) : take.frame;
+}
+
+void Crosspoint::replace_timeline(Timeline timeline, PlantTime now) {
   // Nothing has been output yet, so it can still start without a take that has been withdrawn.
   if (is_resuming() && !timeline.withdrawn.empty()) {
     timeline_ = {};
@@ -47,10 +80,11 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   std::size_t in_sight = 0;
   awaits_vouching_ = false;
   for (Take& take : timeline.takes) {
-    if (take.place <= horizon || take.frame != take.place || (active_.empty() && starts_on(take, next)))
+    if (take.place <= horizon || take.frame != take.place || take.is_open() ||
+        (active_.empty() && starts_on(take, next)))
       in_sight = &take - timeline.takes.data() + 1;
     if (const Take* known = take.late ? find_same(take) : nullptr;
-        known != nullptr && known->frame == take.frame)
+        known != nullptr && known->frame == take.frame && !known->awaits_pick())
       take.late = known->late;
     awaits_vouching_ = awaits_vouching_ || take.late;
     std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });
@@ -126,6 +160,7 @@ void Crosspoint::look_ahead(FrameNumber frame) {
 }
 
 FrameNumber Crosspoint::joins_on(const Take& take) const {
+  if (take.is_open()) return {};
   return take.place -
          (take.notice > 0 ? std::min<std::int64_t>(take.notice, prefetch_frames_) : prefetch_frames_);
 }
@@ -256,7 +291,8 @@ RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
     cuts = cuts || fires_on(i, frame);
-    wait = wait || (take.late && take.frame == frame);
+    wait = wait || (take.late && take.frame == frame) ||
+           (take.awaits_pick() && soonest(take) <= frame && frame <= take.frame);
   }
   bool ready = cuts && prepare_cut(frame, last_chance);
   while (last_chance && cuts && !ready && leave_out_starved(frame)) ready = prepare_cut(frame, true);
@@ -284,7 +320,7 @@ bool Crosspoint::has_first_try(FrameNumber frame) {
 // is still to fire, and no frame from the named one shows the old sources.
 bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
   const Take& named = timeline_.takes[take];
-  if (has_fired(take) || named.yields) return false;
+  if (has_fired(take) || named.yields || named.awaits_pick()) return false;
   if (SABOTAGED("fire-late")) return named.frame <= frame;
   if (named.frame > frame || named.late || runs_[take].state != TakeState::accepted) return false;
   return named.frame == named.place || !superseded(take, frame + 1);
@@ -410,6 +446,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
     }
     run.frame = frame;
     run.due = due_at(spec_, frame);
+    if (timeline_.takes[i].early) run.held_frame = timeline_.takes[i].frame;
     if (SABOTAGED("fire-late")) run.state = TakeState::accepted;
     run.become(keeps_all(run.to) ? unplayed(i) : TakeState::cut);
     ++counts_.fired;
@@ -526,7 +563,7 @@ void Crosspoint::adjust_holds() {
   hold_all(expected(), starts_);
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
-    if (is_waiting(i) && joins_on(take) <= next) hold_all(take.flows, take.frame);
+    if (is_waiting(i) && joins_on(take) <= next) hold_all(take.flows, soonest(take));
   }
   for (const Hint& hint : hints_) hold_all(hint.flows, hint.from);
 
@@ -569,14 +606,14 @@ void Crosspoint::hold(FlowId flow, FrameNumber from) {
 FrameNumber Crosspoint::attention() const {
   if (!hints_.empty() || is_resuming()) return {};
   const FrameNumber next = media_.next_frame(id_);
-  FrameNumber soonest = kNever;
+  FrameNumber first = kNever;
   for (std::size_t i = 0; i < std::min(runs_.size() + 1, timeline_.takes.size()); ++i) {
     if (!is_waiting(i)) continue;
     const Take& take = timeline_.takes[i];
     const FrameNumber joins = i < runs_.size() ? joins_on(take) : take.place - prefetch_frames_;
-    soonest = std::min(soonest, joins > next ? joins : take.frame);
+    first = std::min(first, joins > next ? joins : soonest(take));
   }
-  return soonest;
+  return first;
 }
 
 bool Crosspoint::needs_new_frame() const {

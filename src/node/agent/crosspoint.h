@@ -28,7 +28,8 @@ class Crosspoint {
   Crosspoint(DestinationId id, const Destination& spec, MediaAccess& media, TakeCounts& counts);
 
   void update(Timeline timeline, PlantTime now = {});
-  void accept_vouching(const pb::Timeline& older);  // a timely push wins, whichever comes first
+  void accept_vouching(const pb::Timeline& older);         // a timely push wins, whichever comes first
+  void pick(SalvoKey key, PlantTime time, PlantTime now);  // of an open take
   void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue = {},
             bool armed = false);
   bool revoke_hint(SalvoKey key);  // returns whether it had one
@@ -63,6 +64,8 @@ class Crosspoint {
   bool has_played(std::size_t take) const {
     return has_fired(take) && has_aired(runs_[take].state) && runs_[take].frame != kNever;
   }
+  const Take* find_open(SalvoKey key) const;
+  FrameNumber soonest(const Take& take) const;  // that it may cut on
   bool awaits_vouching() const { return awaits_vouching_; }
   std::size_t in_sight() const { return runs_.size(); }  // takes: its other work does not grow with the rest
   bool needs_new_frame() const;
@@ -90,6 +93,7 @@ class Crosspoint {
     Flows to;
     FrameNumber frame;
     PlantTime due;  // if it cut: a change of link offset that comes late gives that frame another time
+    std::optional<FrameNumber> held_frame;  // as in a TakeReport
 
     void become(TakeState next) { advance(Holder::node, state, next); }
   };
@@ -107,6 +111,7 @@ class Crosspoint {
     bool needed = false;
   };
 
+  void replace_timeline(Timeline timeline, PlantTime now);
   const Take* find_same(const Take& take) const;
   TakeProgress carry_over(const Take& take, PlantTime now);
   void note_wait(TakeProgress& run, const Take& take) const;

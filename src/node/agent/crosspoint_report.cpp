@@ -28,9 +28,11 @@ void Crosspoint::report(pb::Report& report) const {
     // If the time has gone back since a cut, silence would not tell of it.
     const bool plain = run.state == TakeState::cut && run.frame == take.frame &&
                        run.due == due_at(spec_, run.frame) && !take.yields &&
-                       take.frame < media_.next_frame(id_) && as_foretold(take, before, run.from, run.to);
+                       (!take.early || take.is_open()) && take.frame < media_.next_frame(id_) &&
+                       as_foretold(take, before, run.from, run.to);
     // The log folds a take that yields only if it changes nothing, whatever it did here.
-    const bool foretells = has_aired(run.state) && !take.yields;
+    // Nor does it know yet where an open one belongs.
+    const bool foretells = has_aired(run.state) && !take.yields && !take.is_open();
     for (std::size_t level = 0; run.state != TakeState::skipped && level < before.size(); ++level) {
       // After a take that set a level without airing it, nothing is foretold there.
       if (take.flows[level] != kKeepFlow) before[level] = foretells ? run.to[level] : kKeepFlow;
@@ -79,6 +81,8 @@ void Crosspoint::explain_miss(std::size_t take, pb::Miss& miss) const {
     miss.set_flow(whole_flow(run.lacking));
   } else if (run.displaced) {
     miss.set_step(pb::Miss::DISPLACED);
+  } else if (timeline_.takes[take].awaits_pick()) {
+    blame(pb::Miss::ENTRY, due_at(spec_, run.missed_at) - due);
   } else if (run.heard_too_late && run.named_at >= due) {
     blame(pb::Miss::ENTRY, run.named_at - due);
   } else if (run.heard_too_late) {
@@ -101,6 +105,7 @@ pb::TakeReport& Crosspoint::add_report(SalvoKey key, const TakeProgress& run, pb
   append_flows(*reported.mutable_to(), run.to);
   reported.set_frame(run.frame.value);
   reported.set_due(epoch_ns(run.due));
+  if (run.held_frame) reported.set_held_frame(run.held_frame->value);
   return reported;
 }
 

@@ -18,6 +18,8 @@ class Headings {
     for (const pb::Heading& each : headings) records_.try_emplace(each.key(), each.record());
   }
 
+  void replace(const pb::Heading& heading) { records_[heading.key()] = heading.record(); }
+
   // Only once their number has doubled, so that a long schedule is not searched at every push.
   void forget_unused(std::span<const Crosspoint> crosspoints, const SettingsByKey& settings) {
     constexpr std::size_t kSlack = 1024;

@@ -53,7 +53,7 @@ void Recorder::on_entry() {
       open_.erase(key);
       partly_ended_.erase(key);
       gather(salvo);
-    } else if (!open_.try_emplace(key, epoch_ns(salvo->result.time)).second) {
+    } else if (!open_.insert_or_assign(key, epoch_ns(salvo->result.time)).second) {
       partly_ended_.insert(key);
     }
   }

@@ -121,10 +121,8 @@ Arming::Request Arming::waiting(SalvoKey key) {
 }
 
 bool Arming::is_waiting(const Salvo& salvo) const {
-  // A node that has already been silent for the whole wait is not given another.
   const auto is_awaited = [&](ProcessId node) {
-    return salvo.request->require_all ||
-           !context_.evidence.silent_for(node, 2 * timing::kReportPeriod + timing::kArmingWait);
+    return salvo.request->require_all || !is_past_waiting_for(context_, node);
   };
   return salvo.held && !salvo.armed.called_off && context_.steady() < salvo.deadline &&
          std::ranges::any_of(salvo.armed.unready, is_awaited);
@@ -160,19 +158,8 @@ void Arming::call_off(SalvoKey key) {
   has_news_ = true;
 }
 
-void Arming::pass_on(ProcessId node, const pb::Ready& ready) {
-  const auto leader = context_.log->leader();
-  if (!leader) return;
-  pb::Control message;
-  *message.mutable_ready() = ready;
-  message.mutable_ready()->set_node(node);
-  context_.channel.send(*leader, message);
-}
-
-void Arming::on_ready(ProcessId from, const pb::Ready& ready) {
-  const bool is_direct = context_.plant.processes[from].role == Role::node;
-  if (is_direct && context_.log->leader() != context_.self) return pass_on(from, ready);
-  const ProcessId node = is_direct ? from : ready.node();
+void Arming::on_ready(ProcessId node, const pb::Ready& ready) {
+  const bool is_direct = !ready.has_node();
   const auto found = salvos_.find(ready.key());
   if (found == salvos_.end() || found->second.round != ready.round()) return;
   Armed& armed = found->second.armed;
@@ -180,7 +167,7 @@ void Arming::on_ready(ProcessId from, const pb::Ready& ready) {
   const PlantTime now = context_.time();
   // A node whose clock is far out must not put the others off.
   armed.written = std::max(armed.written, std::min(decode_time(ready.written()), now + timing::kHintWait));
-  score(found->second, node, ready);
+  score_forecast(context_, found->second.forecast, node, ready);
   // A stall or a lost packet may have held up the question. What the answer had too, or every recent round
   // trip, is distance.
   const Nanos usual = context_.transit.between(context_.self, node).value_or(0ns) +
@@ -189,20 +176,6 @@ void Arming::on_ready(ProcessId from, const pb::Ready& ready) {
   const Nanos back = is_direct ? now - decode_time(ready.sent()) : 0ns;
   found->second.ways.emplace_back(node, std::min(there, std::max(back, usual + timing::kNoise)));
   has_news_ = has_news_ || !is_waiting(found->second);
-}
-
-// The forecast was wrong if this node would have missed its frame.
-void Arming::score(const Salvo& salvo, ProcessId node, const pb::Ready& ready) {
-  if (decode_time(ready.sent()) <= salvo.forecast) return;
-  const Plant& plant = context_.plant;
-  const bool came_far = ready.has_last_flow() && ready.last_flow() < plant.flows.size() &&
-                        ready.last_destination() < plant.destinations.size() &&
-                        leaves_its_site(context_, ready.last_destination(), ready.last_flow());
-  if (came_far) {
-    context_.doubts.blame_path(context_.steady(), plant.flows[ready.last_flow()].node, node);
-  } else {
-    context_.doubts.blame_node(context_.steady(), node);
-  }
 }
 
 // A request may leave the queue unjudged.

@@ -1,5 +1,6 @@
-// Holds a salvo back from the log until its nodes say that they have its media, so that its frame is named on
-// evidence. Nothing here is stored: a new leader is sent the request again, and asks again.
+// Holds a salvo back from the log until its nodes say that they have its media. It is for those that cannot
+// be open (see Picker), since they may yet be refused whole. Nothing here is stored: a new leader is sent the
+// request again, and asks again.
 #pragma once
 
 #include "registry/planning/planner.h"
@@ -32,8 +33,8 @@ class Arming {
   // Whether a salvo for one of its destinations is being armed, or waits behind one that is.
   bool concerns(const SalvoRequest& request) const;
 
-  void call_off(SalvoKey key);                            // a cancel waits behind it
-  void on_ready(ProcessId from, const pb::Ready& ready);  // on a follower too
+  void call_off(SalvoKey key);  // a cancel waits behind it
+  void on_ready(ProcessId node, const pb::Ready& ready);
 
   bool poll();  // returns whether any has stopped waiting since the last call
   void forget();
@@ -54,9 +55,7 @@ class Arming {
   bool is_waiting(const Salvo& salvo) const;
   bool is_for(const Salvo& salvo, const Request& request) const;
   bool awaits_answers(const Salvo& salvo, const Request& request, const Plan& plan) const;
-  void pass_on(ProcessId node, const pb::Ready& ready);
   void ask(Salvo& salvo, Plan& plan);
-  void score(const Salvo& salvo, ProcessId node, const pb::Ready& ready);
   void release(Salvo& salvo);
 
   Context& context_;

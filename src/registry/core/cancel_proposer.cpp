@@ -40,7 +40,8 @@ bool CancelProposer::is_for_nodes_to_stop(const Record& salvo) const {
 }
 
 // Even a refusal is an entry: a deposed leader could otherwise refuse what its successor has done.
-std::optional<Wait> CancelProposer::consider(const ForwardedRequest& forwarded, const Claims& ahead) {
+std::optional<Wait> CancelProposer::consider(const ForwardedRequest& forwarded, const Claims& ahead,
+                                             bool is_picked) {
   if (proposed_cancels_.contains(forwarded.call) || std::ranges::count(recent_cancels_, forwarded.call) != 0)
     return std::nullopt;
   const SalvoKey key = digest(forwarded.request->id);
@@ -68,7 +69,8 @@ std::optional<Wait> CancelProposer::consider(const ForwardedRequest& forwarded, 
     entry.mutable_cancel()->set_kept_since(epoch_ns(context_.time()));
   name_part(*forwarded.request, *entry.mutable_cancel());
   entry.mutable_cancel()->set_near(
-      handed_over || (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
+      is_picked || handed_over ||
+      (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
   if (record && entry.cancel().settings().empty() && is_for_nodes_to_stop(*record))
     entry.mutable_cancel()->set_near(true);
   if (salvo != nullptr && salvo->routes.empty())

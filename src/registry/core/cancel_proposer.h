@@ -13,7 +13,8 @@ class CancelProposer {
       : context_(context), frames_(frames), proposals_(proposals), set_back_(set_back) {}
 
   // Proposes it, unless its salvo is among the requests that wait `ahead` of it.
-  std::optional<Wait> consider(const ForwardedRequest& forwarded, const Claims& ahead);
+  // With `is_picked`, the salvo may cut sooner than its record says.
+  std::optional<Wait> consider(const ForwardedRequest& forwarded, const Claims& ahead, bool is_picked);
 
   bool is_cancelling(SalvoKey key) const;  // by an entry that is not yet applied
   void note_applied(std::uint64_t call);

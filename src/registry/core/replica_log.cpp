@@ -61,6 +61,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
       probe(entry->salvo().result().subject());
     if (entry->has_adopt()) probe(entry->adopt().node());  // its report fetches its routes
   }
+  if (entry->has_adopt()) leader_.on_adoption();
   if (entry->has_cancel()) leader_.note_cancel(entry->cancel().call());
   tally(*entry, changed.size());
   if (!context.state.closing().empty()) reconciler_.on_news();

@@ -77,6 +77,8 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     on_request(from, message->request());
   } else if (message->has_ready()) {
     leader_.on_ready(from, message->ready());
+  } else if (message->has_pick() && replica) {
+    pass_on_pick(context, message->pick());
   } else if (message->has_lamps() && replica) {
     if (lamps.hear_replica(message->lamps())) listeners.note_news();
   } else if (message->has_hearsay() && replica) {

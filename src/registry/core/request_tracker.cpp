@@ -95,7 +95,10 @@ void RequestTracker::confirm_resend(const std::shared_ptr<const SalvoRequest>& r
   confirm(deadline - context_.steady(), [this, request, deadline, done = std::move(done)](bool confirmed) {
     if (!confirmed) return done(no_answer(request->id));
     const auto answer = answer_resend(context_, *request);
-    if (!answer->resent || answer->stopped.empty() || is_full()) return done(answer);
+    if (answer->resent && answer->stopped.empty())
+      return open_.add(request->id, deadline, done,
+                       [this, request] { return answer_resend(context_, *request); });
+    if (!answer->resent || is_full()) return done(answer);
     // A lock's answer waits for the nodes, whichever sending it is to.
     stops_.add_lock(request, true, deadline, done);
     stops_.answer_those_due();
@@ -112,10 +115,11 @@ void RequestTracker::cancel(SalvoRequest request, SalvoCallback done) {
 
 void RequestTracker::lookup(std::string id, SalvoCallback done, bool awaits_others) {
   const SalvoKey key = digest(id);
-  auto answer = [this, id = std::move(id), done = std::move(done)](bool confirmed) {
-    done(confirmed ? with_levels(context_, id) : no_answer(id));
-  };
   const SteadyTime now = context_.steady();
+  auto answer = [this, now, id = std::move(id), done = std::move(done)](bool confirmed) {
+    if (!confirmed) return done(no_answer(id));
+    open_.add(id, now + timing::kRequestLife, done, [this, id] { return with_levels(context_, id); });
+  };
   reads_.begin({now + timing::kRequestLife, std::move(answer), {}, key, awaits_others ? now : SteadyTime{}});
 }
 
@@ -221,6 +225,7 @@ void RequestTracker::give_up(const OpenRequest& open, const char* cause) {
 }
 
 void RequestTracker::on_applied(const pb::Entry& entry) {
+  if (entry.amend().has_picked()) open_.answer_those_due();
   if (entry.has_amend() || entry.has_settle()) return stops_.answer_those_due();
   if (const pb::Result& salvo = entry.salvo().result();
       entry.salvo().immediate() && abs(context_.time() - decode_time(salvo.asked())) < kSoon &&
@@ -251,11 +256,15 @@ void RequestTracker::answer(const OpenRequest& open, const pb::Entry& entry) {
     stops_.add_lock(open.forwarded.request, false, open.deadline(), open.done);
   } else if (!context_.same_plant() && !quorum_.is_closed()) {
     // Its client may use the new edition at once, so this replica must have taken it up.
-    confirm(open.deadline() - now,
-            [done = open.done, result = on_record(context_, request.id)](bool) { done(result); });
+    confirm(open.deadline() - now, [this, open](bool) { answer_once_named(open); });
   } else {
-    open.done(on_record(context_, request.id));
+    answer_once_named(open);
   }
+}
+
+void RequestTracker::answer_once_named(const OpenRequest& open) {
+  const std::string& id = open.request().id;
+  open_.add(id, open.deadline(), open.done, [this, id] { return on_record(context_, id); });
 }
 
 void RequestTracker::answer_without_entry(const OpenRequest& open) {
@@ -283,9 +292,10 @@ SteadyTime RequestTracker::poll() {
             "was not passed on");
   }
   stops_.poll();
+  open_.answer_those_due();
   reads_.poll();
   const bool is_idle =
-      forwarder_.size() + stops_.size() + over_budget_.size() == 0 && !reads_.needs_polling();
+      forwarder_.size() + stops_.size() + open_.size() + over_budget_.size() == 0 && !reads_.needs_polling();
   return is_idle ? SteadyTime::max() : context_.steady() + timing::kRequestRetry;
 }
 

@@ -4,6 +4,7 @@
 
 #include "registry/core/confirmed_reads.h"
 #include "registry/core/floods.h"
+#include "registry/core/open_answers.h"
 #include "registry/core/overload.h"
 #include "registry/core/stop_answers.h"
 
@@ -40,7 +41,7 @@ class RequestTracker {
   bool is_switching(std::span<const DestinationId> destinations) const {
     return forwarder_.is_switching(destinations);
   }
-  bool awaits_leader() const { return forwarder_.awaits_leader(); }
+  bool awaits_leader() const { return forwarder_.awaits_leader() || open_.size() > 0; }
   bool is_expecting() const { return forwarder_.is_expecting(); }
   void expect(SalvoKey key) { forwarder_.expect(key); }
   void stop_expecting(SalvoKey key) { forwarder_.stop_expecting(key); }
@@ -51,6 +52,7 @@ class RequestTracker {
   void excuse_judging(SalvoRequest& request) const;
   void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);
   void answer(const OpenRequest& open, const pb::Entry& entry);
+  void answer_once_named(const OpenRequest& open);
   void answer_without_entry(const OpenRequest& open);
   void give_up(const OpenRequest& open, const char* cause);
   bool may_be_under_way(SalvoKey key) const;  // by another sending
@@ -68,6 +70,7 @@ class RequestTracker {
   RequestForwarder forwarder_;
   ConfirmedReads reads_{context_, publisher_, quorum_, forwarder_};
   StopAnswers stops_{context_};
+  OpenAnswers open_{context_};
   Overload overload_;
   Floods floods_;
   SteadyTime last_away_;                 // when it last woke from a long stall, or lacked a quorum

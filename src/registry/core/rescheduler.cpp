@@ -37,7 +37,7 @@ std::vector<std::pair<SalvoKey, Rescheduler::Misses>> Rescheduler::open_misses()
       if (report.state() != static_cast<std::uint32_t>(TakeState::missed) || amendments_.has(key)) continue;
       const auto& takes = context_.state.timeline(id).takes;
       const auto take = std::ranges::find(takes, key, &Take::key);
-      if (take == takes.end() || take->named_by != report.named_by()) continue;
+      if (take == takes.end() || take->is_open() || take->named_by != report.named_by()) continue;
       // A node whose clock has jumped ahead passes frames that are still to come.
       if (due_at(context_.plant.destinations[id], take->frame) > soon) continue;
       // Each new frame is an entry, pushes and reports, and a node with no CPU time would miss that one too.

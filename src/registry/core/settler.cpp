@@ -104,10 +104,14 @@ std::span<const Take> Settler::finished_takes(DestinationId id) const {
   if (under_way_.is_locking(id)) return {takes.data(), 0};
   PlantTime first_withdrawn = PlantTime::max();
   for (const Withdrawal& each : timeline.withdrawn) first_withdrawn = std::min(first_withdrawn, each.due);
+  PlantTime first_open = PlantTime::max();  // its pick may put it before any take from then on
+  for (const Take& take : takes) {
+    if (take.is_open()) first_open = std::min(first_open, take.opens);
+  }
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
-    return !stranded_.has_been_due(id, take) || !can_be_settled(reports_.of(id, take).state) ||
-           stops_.may_be_recalled(take.key) || amendments_.has(take.key) ||
-           first_withdrawn <= due_at(destination, take.frame);
+    return first_open <= due_at(destination, take.place) || !stranded_.has_been_due(id, take) ||
+           !can_be_settled(reports_.of(id, take).state) || stops_.may_be_recalled(take.key) ||
+           amendments_.has(take.key) || first_withdrawn <= due_at(destination, take.frame);
   });
   for (auto take = end; take != takes.begin();) {
     const ReportedTake reported = reports_.of(id, *--take);

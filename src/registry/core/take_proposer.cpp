@@ -49,6 +49,13 @@ bool awaits_copy(const Context& context, const SalvoRequest& request) {
   });
 }
 
+// One that requires all may have to be refused once its nodes have been asked, and an undo is judged by the
+// order of the takes around it.
+bool may_open(const SalvoRequest& request) {
+  return !request.frame && !request.require_all && request.settings.empty() &&
+         verb_of(request.intent) != Verb::undo;
+}
+
 }  // namespace
 
 std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos waited, const Claims& ahead) {
@@ -60,6 +67,9 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
   if (awaits_reports(forwarded)) return wait(node);
   if (waited < timing::kOrderPatience && is_out_of_order(*forwarded.request)) return wait(node);
   if (waited < timing::kContact && awaits_copy(context_, *forwarded.request)) return wait(node);
+  // Only an open take can keep its turn behind one whose frame is not yet known.
+  const bool follows_open = !forwarded.request->frame && picker_.concerns(*forwarded.request);
+  if (follows_open && !may_open(*forwarded.request)) return wait(node);
   if (!std::exchange(knows_backfill_, true)) book_earlier_backfill(context_);
   const std::optional<Armed> armed = arming_.finish(forwarded.request);
   const bool falls_short =
@@ -83,6 +93,16 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
   if (plan.undecided || (plan.settling && waited < timing::kSparePatience)) {
     under_way_.release(*forwarded.request, plan);
     return wait(under_way_.is_locking_any() ? entry : node);
+  }
+  if (!armed && can_open(*forwarded.request, plan) &&
+      (follows_open || (plan.armable && !plan.flooded && plan.wide) ||
+       should_arm(*forwarded.request, plan))) {
+    propose_open(forwarded, std::move(plan));
+    return std::nullopt;
+  }
+  if (follows_open && plan.result.outcome == Outcome::accepted) {
+    under_way_.release(*forwarded.request, plan);
+    return wait(node);
   }
   if (falls_short && plan.armable && waited >= timing::kArmingAll) {
     planner_.reject_unready(*forwarded.request, plan, armed->unready);
@@ -130,20 +150,55 @@ bool TakeProposer::second_at_once(const ForwardedRequest& forwarded) {
   return true;
 }
 
-// A forced take of a source that is known to be absent has no media to wait for.
+// It then has no media to wait for.
+bool TakeProposer::forces_absent_source(const SalvoRequest& request, const Plan& plan) {
+  for (std::size_t i = 0; request.force && i < request.routes.size(); ++i) {
+    const RouteRequest& route = request.routes[i];
+    if (plan.result.routes[i].state == TakeState::accepted &&
+        std::popcount(checker_.expected_levels(route)) < std::ranges::count_if(route.flows, is_flow))
+      return true;
+  }
+  return false;
+}
+
 bool TakeProposer::should_arm(const SalvoRequest& request, const Plan& plan) {
   if (!plan.armable) return false;
   if (request.require_all &&
       std::ranges::count(plan.result.routes, TakeState::accepted, &RouteResult::state) > 1)
     return true;
-  for (std::size_t i = 0; i < request.routes.size(); ++i) {
-    if (plan.result.routes[i].state != TakeState::accepted) continue;
-    const RouteRequest& route = request.routes[i];
-    if (request.force &&
-        std::popcount(checker_.expected_levels(route)) < std::ranges::count_if(route.flows, is_flow))
-      return false;
-  }
-  return !plan.flooded && !trusts_forecast(context_, request, plan);
+  return !plan.flooded && !forces_absent_source(request, plan) && !trusts_forecast(context_, request, plan);
+}
+
+// Its nodes must be able to fetch at once, and all be given one instant.
+bool TakeProposer::can_open(const SalvoRequest& request, const Plan& plan) {
+  const auto is_awaited = [&](const RouteResult& route) {
+    return route.state == TakeState::accepted &&
+           !is_past_waiting_for(context_, context_.plant.destinations[route.destination].node);
+  };
+  return may_open(request) && plan.result.outcome == Outcome::accepted && plan.relayable == PlantTime{} &&
+         plan.joins_from == PlantTime{} && std::ranges::any_of(plan.result.routes, is_awaited) &&
+         std::ranges::none_of(plan.result.routes, &RouteResult::rescheduled) &&
+         std::max(plan.result.time, plan.expected + timing::kArmingWait) <
+             context_.time() + timing::kLongestOpen &&
+         !forces_absent_source(request, plan);
+}
+
+// The entry seconds any hints, since its nodes fetch as soon as they have it.
+void TakeProposer::propose_open(const ForwardedRequest& forwarded, Plan plan) {
+  const SalvoRequest& request = *forwarded.request;
+  const SalvoKey key = digest(request.id);
+  arming_.end_early(key);
+  if (forwarded.asked) plan.result.asked = *forwarded.asked;
+  const PlantTime forecast = std::exchange(plan.result.time, {});  // so hints are for the soonest cut
+  PlantTime fetched_for = forwarded.hinted ? forwarded.hinted->not_before : context_.time();
+  if (!forwarded.hinted && !plan.hintless && request.routes.size() <= timing::kMostHinted)
+    fetched_for = publisher_.send_hints(key, request, plan).not_before;
+  plan.result.time = forecast;
+  publisher_.revoke_hints(plan.result);
+  frames_.note_proposed(request, plan, true);
+  frames_.open(plan, fetched_for, picker_.last_bound(request));
+  picker_.begin(plan, forecast);
+  if (!propose(forwarded, std::move(plan), false)) picker_.forget(key);
 }
 
 // Nodes that have not answered by the time they would be out of contact are skipped.
@@ -174,6 +229,8 @@ bool TakeProposer::propose(const ForwardedRequest& forwarded, Plan plan, bool re
   salvo.set_immediate(!request.frame);
   salvo.set_repair(repair);
   salvo.set_joins_from(epoch_ns(plan.joins_from));
+  salvo.set_opens(epoch_ns(plan.opens));
+  salvo.set_alone(plan.alone && plan.opens != PlantTime{});
   for (const std::string& order : plan.orders) salvo.add_orders(order);
   for (const pb::ThirdPartyTarget& target : plan.overridden) *salvo.add_third_parties() = target;
   const auto is_spare = [&](FlowId flow) { return is_flow(flow) && context_.plant.is_open_spare(flow); };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "registry/core/arming.h"
+#include "registry/core/picker.h"
 #include "registry/core/proposals.h"
 #include "registry/core/request_queue.h"
 #include "registry/core/set_back_doubts.h"
@@ -13,7 +14,7 @@ namespace fabric::registry {
 class TakeProposer {
  public:
   TakeProposer(Context& context, UnderWay& under_way, Checker& checker, CutScheduler& frames,
-               Planner& planner, Publisher& publisher, Proposals& proposals, Arming& arming,
+               Planner& planner, Publisher& publisher, Proposals& proposals, Arming& arming, Picker& picker,
                const SetBackDoubts& set_back)
       : context_(context),
         under_way_(under_way),
@@ -23,6 +24,7 @@ class TakeProposer {
         publisher_(publisher),
         proposals_(proposals),
         arming_(arming),
+        picker_(picker),
         set_back_(set_back) {}
 
   // Proposes it, or says what it must wait for. `ahead` are the claims of the requests that wait before it.
@@ -37,6 +39,9 @@ class TakeProposer {
   bool is_out_of_order(const SalvoRequest& request) const;
   void leave_unjudged(std::uint64_t call);
   bool second_at_once(const ForwardedRequest& forwarded);  // returns whether it did
+  bool forces_absent_source(const SalvoRequest& request, const Plan& plan);
+  bool can_open(const SalvoRequest& request, const Plan& plan);
+  void propose_open(const ForwardedRequest& forwarded, Plan plan);
   bool should_arm(const SalvoRequest& request, const Plan& plan);
 
   Context& context_;
@@ -47,6 +52,7 @@ class TakeProposer {
   Publisher& publisher_;
   Proposals& proposals_;
   Arming& arming_;
+  Picker& picker_;
   const SetBackDoubts& set_back_;
   // Calls that can be neither accepted nor rejected, and end as unknown. They must not overtake later ones.
   std::map<std::uint64_t, SteadyTime> unjudged_;

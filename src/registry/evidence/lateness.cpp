@@ -50,6 +50,12 @@ void Lateness::hear(SteadyTime now, ProcessId from, const pb::Report& report, Na
   OfProcess& node = processes_[from];
   std::shift_right(node.delays.begin(), node.delays.end(), 1);
   node.delays.front() = std::max(believable(report.round_trip()) - round_trip - timing::kAnswering, 0ns);
+  if (report.round_trip() > 0) {
+    std::shift_right(node.last_trips.begin(), node.last_trips.end(), 1);
+    node.last_trips.front() = believable(report.round_trip());
+    if (node.last_trips.back() > 0ns)
+      node.trips.push_back(node.last_trips.front() - std::ranges::min(node.last_trips));
+  }
   // One that the next round trip no longer has. A delay that stays is allowed for by itself.
   if (const Nanos length = node.delays[1] - node.delays[0];
       length > timing::kShortestHoldUp && length < timing::kLongestHoldUp)
@@ -151,6 +157,19 @@ void Lateness::add_hold_ups(SteadyTime now, ProcessId node, std::vector<Nanos>& 
   for (const HoldUp& each : processes_[node].hold_ups) {
     if (now - each.heard < timing::kHoldUpLife) lengths.push_back(each.length);
   }
+}
+
+Nanos Lateness::in_hand(ProcessId node) const {
+  if (node >= processes_.size() || processes_[node].trips.empty()) return 0ns;
+  const OfProcess& of = processes_[node];
+  return std::max(of.round_trip.value_or(0ns) - std::ranges::min(of.last_trips), 0ns);
+}
+
+double Lateness::share_held_up(ProcessId node, Nanos least, Nanos most) const {
+  if (node >= processes_.size() || processes_[node].trips.empty()) return 0;
+  const auto& trips = processes_[node].trips;
+  const auto count = std::ranges::count_if(trips, [&](Nanos each) { return least < each && each <= most; });
+  return static_cast<double>(count) / static_cast<double>(trips.size());
 }
 
 Nanos Lateness::stalled(SteadyTime now, ProcessId node) const {

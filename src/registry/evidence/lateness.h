@@ -43,6 +43,12 @@ class Lateness {
   // Adds the lengths of the recent hold-ups of that node's round trips to this replica.
   void add_hold_ups(SteadyTime now, ProcessId node, std::vector<Nanos>& lengths) const;
 
+  // By how much that node's last round trips to this replica were quicker than the plant file allows.
+  Nanos in_hand(ProcessId node) const;
+
+  // The share of that node's recent round trips to this replica that were held up by between these times.
+  double share_held_up(ProcessId node, Nanos least, Nanos most) const;
+
  private:
   static constexpr std::array<std::size_t, 5> kSizes{1, 15, 127, 1'000, 10'000};  // the most routes in each
 
@@ -81,6 +87,8 @@ class Lateness {
     std::array<Nanos, 3> delays{};    // beyond that, in its last reports
     Nanos write_ahead = kWriteAhead;
     boost::circular_buffer<HoldUp> hold_ups{16};
+    std::array<Nanos, 3> last_trips{};         // whole
+    boost::circular_buffer<Nanos> trips{150};  // by how much each was held up: half a minute's
     std::array<Series, 3> lags{Series(3), Series(3), Series(3)};  // by step
   };
 

@@ -62,6 +62,7 @@ std::string CutScheduler::name_frame(const SalvoRequest& request, std::optional<
   }
   if (armed != nullptr) return {};
 
+  weigh_forecast(parties, steps, cut, plan);
   plan.seconding = steps.routes > 1 && hinted.by != context_.self;
   plan.needs_hint = hints && (!earlier || plan.seconding);
   if (hints && hinted.by == context_.self && steps.routes > 1 && plant_.replicas.size() > 1)
@@ -72,6 +73,36 @@ std::string CutScheduler::name_frame(const SalvoRequest& request, std::optional<
   // Media with time to spare would only blur the measure of that which has none.
   if (steps.media + steps.media_margin.safe > steps.entry) plan.forecast.set_media_at(epoch_ns(steps.media));
   return {};
+}
+
+void CutScheduler::weigh_forecast(const Parties& parties, const Steps& steps, PlantTime cut, Plan& plan) {
+  Nanos delay{0};
+  Nanos way{0};
+  for (const auto& [node, party] : parties) {
+    plan.in_order = std::max(plan.in_order, party.in_order);
+    delay = std::max(delay, party.slowness.delay);
+    way = std::max(way, context_.transit.between(context_.self, node).value_or(0ns));
+  }
+  plan.alone = parties.size() == 1;
+  const Nanos picking = plan.alone ? 0ns : 2 * way + delay + timing::kNoise;
+  plan.expected = std::max(std::max(steps.entry, steps.media) + delay, plan.in_order) + picking;
+  plan.wide = cut - frame_period(plant_.house_rate) >= plan.expected + timing::kWorthPicking;
+}
+
+void CutScheduler::open(Plan& plan, PlantTime fetched_for, PlantTime after) const {
+  const Rate house = plant_.house_rate;
+  SalvoResult& salvo = plan.result;
+  salvo.frame = frame_from(std::max({salvo.time, plan.expected + timing::kArmingWait, after}), house);
+  salvo.time = frame_start(salvo.frame, house);
+  PlantTime opens = std::max(plan.in_order, salvo.asked + 1ns);
+  for (RouteResult& route : salvo.routes) {
+    if (route.state != TakeState::accepted && route.state != TakeState::kept) continue;
+    const Destination& destination = plant_.destinations[route.destination];
+    route.frame = first_due(destination, salvo.time);
+    if (route.state == TakeState::accepted) opens = std::max(opens, instant_for(destination, fetched_for));
+  }
+  plan.opens = std::min(frame_start(frame_from(opens, house), house), salvo.time);
+  plan.reach_by = plan.hints_by = {};  // nothing cuts by this entry alone, so no replica need vouch for it
 }
 
 CutScheduler::Parties CutScheduler::parties_to(const SalvoRequest& request, const Plan& plan,
@@ -305,12 +336,12 @@ void CutScheduler::set_margins(const SalvoRequest& request, const Plan& plan, co
 FrameNumber CutScheduler::earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
                                          const Steps& steps) {
   const Rate house = plant_.house_rate;
-  const auto frame_from = [&](PlantTime time) { return frame_at(time - 1ns, house) + 1; };
   if (parties.empty()) {
     const bool is_setting = std::ranges::none_of(plan.result.routes, stands, &RouteResult::state);
     return frame_from(
         std::max(plan.relayable,
-                 is_setting ? std::max(earliest_setting(), after_earlier_settings(request)) : PlantTime{}));
+                 is_setting ? std::max(earliest_setting(), after_earlier_settings(request)) : PlantTime{}),
+        house);
   }
 
   const PlantTime entry = steps.entry + steps.entry_margin.safe;
@@ -325,10 +356,9 @@ FrameNumber CutScheduler::earliest_frame(const SalvoRequest& request, const Plan
       // A destination waits for its own next frame, so the instant need only follow the one before that.
       // Settings take effect at the instant itself.
       if (!request.settings.empty()) all = std::max(all, own);
-      for (const Destination* grid : party.grids)
-        all = std::max(all, due_at(*grid, first_due(*grid, own) - 1) + 1ns);
+      for (const Destination* grid : party.grids) all = std::max(all, instant_for(*grid, own));
     }
-    return frame_from(all);
+    return frame_from(all, house);
   };
   if (!steps.hintable) return when_all_can(steps.unhinted);
 
@@ -416,18 +446,22 @@ PlantTime CutScheduler::after_earlier_takes(DestinationId destination) const {
   PlantTime after = last_at_once_[destination];
   if (after > context_.time() + timing::kFarAhead) after = {};
   for (const Take& take : context_.state.timeline(destination).takes) {
-    if (take.immediate)
+    if (take.immediate && !take.is_open())
       after = std::max(after, due_at(plant_.destinations[destination], take.place - 1) + 1ns);
   }
   return after;
 }
 
-void CutScheduler::note_proposed(const SalvoRequest& request, const Plan& plan) {
+void CutScheduler::note_picked(std::span<const DestinationId> destinations, PlantTime time) {
+  for (const DestinationId id : destinations) last_at_once_[id] = std::max(last_at_once_[id], time);
+}
+
+void CutScheduler::note_proposed(const SalvoRequest& request, const Plan& plan, bool open) {
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     const RouteResult& route = plan.result.routes[i];
     if (route.state != TakeState::accepted) continue;
     context_.reservations.expect_take(route.destination, request.routes[i].flows);
-    if (!request.frame) last_at_once_[route.destination] = plan.result.time;
+    if (!request.frame && !open) last_at_once_[route.destination] = plan.result.time;
   }
   if (plan.result.outcome != Outcome::accepted || !joins_at_once(context_, request)) return;
   const bool may_split = std::ranges::count(plan.result.routes, TakeState::accepted, &RouteResult::state) > 1;

@@ -19,8 +19,13 @@ class CutScheduler {
   std::string name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, const Armed* armed,
                          Plan& plan);
 
-  // A take asked for at once never goes before another that was.
-  void note_proposed(const SalvoRequest& request, const Plan& plan);
+  // Turns a plan's forecast into bounds. Its hints fetched for `fetched_for`, and the last instant that it
+  // may be given is no sooner than `after`.
+  void open(Plan& plan, PlantTime fetched_for, PlantTime after) const;
+
+  // A take asked for at once never goes before another that was, once that has its frame.
+  void note_proposed(const SalvoRequest& request, const Plan& plan, bool open = false);
+  void note_picked(std::span<const DestinationId> destinations, PlantTime time);
 
   // The earliest instant for an entry that is proposed now, with no hint and no media to wait for.
   PlantTime earliest(std::span<const DestinationId> destinations);
@@ -77,6 +82,7 @@ class CutScheduler {
   Nanos network_margin(const Parties& parties) const;
   Steps time_steps(const SalvoRequest& request, const Plan& plan, const Parties& parties, Hinted hinted,
                    const Armed* armed);
+  void weigh_forecast(const Parties& parties, const Steps& steps, PlantTime cut, Plan& plan);
   static PlantTime hints_by(const Steps& steps, PlantTime cut);
   static PlantTime last_join(const Plan& plan, const Parties& parties);  // of a salvo that must wait to join
   void set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties, Steps& steps);

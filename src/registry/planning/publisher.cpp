@@ -187,6 +187,7 @@ void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>&
   const bool gathers = rush_.is_flood(context_.steady()) &&
                        (applied.has_settle() || (applied.has_forecast() && is_small(changed.size())));
   if (!gathers) send_gathered();
+  if (applied.amend().has_picked()) last_heading_.Clear();
   std::vector<std::pair<ProcessId, DestinationId>> destinations;
   destinations.reserve(changed.size());
   Nanos longest_transit{0};
@@ -358,8 +359,10 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
         destination, context_.state.timeline(destination), wants_whole_[node] ? 0 : since,
         [&](const Take& take) { return is_late(destination, take); }, *timeline);
     for (pb::Take& sent : *timeline->mutable_takes()) {
-      if (sent.entry() > since && (salvos.empty() || salvos.back() != sent.key()))
-        salvos.push_back(sent.key());
+      // A pick changes the frame in a heading.
+      const Revision headed =
+          sent.entry() + (sent.immediate() && sent.reschedules() == 0 ? sent.named_by() : 0);
+      if (headed > since && (salvos.empty() || salvos.back() != sent.key())) salvos.push_back(sent.key());
       const auto take = [&]() -> const Take& {
         return *context_.state.timeline(destination).find(sent.entry(), decode_frame(sent.place()));
       };

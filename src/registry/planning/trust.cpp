@@ -13,6 +13,13 @@ std::vector<Port> way_of_join(Context& context, DestinationId destination, FlowI
   return way;
 }
 
+bool leaves_its_site(Context& context, DestinationId destination, FlowId flow) {
+  const auto& processes = context.plant.processes;
+  const std::string& site = processes[context.plant.destinations[destination].node].site;
+  return std::ranges::any_of(way_of_join(context, destination, flow),
+                             [&](const Port& port) { return processes[port.peer].site != site; });
+}
+
 // Trouble at another site does not touch a flow that plays in this one already.
 bool is_doubtful_fetch(Context& context, DestinationId destination, FlowId flow) {
   const Plant& plant = context.plant;
@@ -49,11 +56,21 @@ bool rests_on_a_long_guess(Context& context, const SalvoRequest& request, const 
 
 }  // namespace
 
-bool leaves_its_site(Context& context, DestinationId destination, FlowId flow) {
-  const auto& processes = context.plant.processes;
-  const std::string& site = processes[context.plant.destinations[destination].node].site;
-  return std::ranges::any_of(way_of_join(context, destination, flow),
-                             [&](const Port& port) { return processes[port.peer].site != site; });
+void score_forecast(Context& context, PlantTime forecast, ProcessId node, const pb::Ready& ready) {
+  if (decode_time(ready.sent()) <= forecast) return;
+  const Plant& plant = context.plant;
+  const bool came_far = ready.has_last_flow() && ready.last_flow() < plant.flows.size() &&
+                        ready.last_destination() < plant.destinations.size() &&
+                        leaves_its_site(context, ready.last_destination(), ready.last_flow());
+  if (came_far) {
+    context.doubts.blame_path(context.steady(), plant.flows[ready.last_flow()].node, node);
+  } else {
+    context.doubts.blame_node(context.steady(), node);
+  }
+}
+
+bool is_past_waiting_for(const Context& context, ProcessId node) {
+  return context.evidence.silent_for(node, 2 * timing::kReportPeriod + timing::kArmingWait);
 }
 
 // Some media does not flow until the entry is applied: that of an input which it sets or wakes.

@@ -14,7 +14,10 @@ bool may_be_armed(const SalvoRequest& request, const Plan& plan);
 // Adds the time to ask again for lost packets to each fetch that crosses a lossy link.
 void allow_for_losses(Context& context, const SalvoRequest& request, Plan& plan);
 
-// Whether a join for that flow goes beyond the destination's own site.
-bool leaves_its_site(Context& context, DestinationId destination, FlowId flow);
+// Casts doubt on the node, or on the path that it waited for, if it would have missed the `forecast` instant.
+void score_forecast(Context& context, PlantTime forecast, ProcessId node, const pb::Ready& ready);
+
+// Whether a node has been silent for so long that a salvo does not wait for it.
+bool is_past_waiting_for(const Context& context, ProcessId node);
 
 }  // namespace fabric::registry

@@ -7,6 +7,12 @@ namespace {
 
 void note_airing(RouteResult& route, const pb::TakeReport& report) {
   route.aired_from = decode_frame(report.frame());
+  if (report.has_held_frame() && decode_frame(report.held_frame()) != route.frame) {
+    route.frame = decode_frame(report.held_frame());
+    route.rescheduled = true;
+    route.reason.append(route.reason.empty() ? "" : "; ")
+        .append("it cut on a frame that was picked while its node was out of touch");
+  }
   if (report.due() != 0) route.aired_at = decode_time(report.due());
   for (int level = 0; level < report.to_size(); ++level) {
     const FlowId to = decode_flow(report.to(level));

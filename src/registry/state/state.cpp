@@ -138,7 +138,15 @@ void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) cons
     const auto salvo = history_.record(other->key);
     if (salvo && salvo->result.time > named) before = other;
   }
-  timeline.takes.insert(before, std::move(take));
+  const auto added = timeline.takes.insert(before, std::move(take));
+  // A node has no records, and must order a pick against the cues on its frame in the same way.
+  if (!added->immediate && !added->repair &&
+      std::any_of(added, timeline.takes.end(), std::mem_fn(&Take::is_open)))
+    added->instant = named;
+  for (auto cue = timeline.takes.begin(); added->is_open() && cue != added; ++cue) {
+    if (const auto salvo = cue->immediate || cue->repair ? nullptr : history_.record(cue->key))
+      cue->instant = salvo->result.time;
+  }
 }
 
 std::uint16_t State::notice_of(const pb::SalvoEntry& entry, DestinationId destination,
@@ -178,7 +186,9 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
               .yields = timeline.lock && !route.locked && record.result.verb == Verb::fire,
               .notice = notice_of(entry, route.destination, place),
               .awaited = awaited & kAllLevels,
-              .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
+              .route = static_cast<std::uint32_t>(&route - record.result.routes.data()),
+              .opens = decode_time(entry.opens()),
+              .alone = entry.alone()};
     flows = flows.subspan(levels);
     if (tagged != entry.tags().end() && tagged->route() == take.route) take.tags = decode(tagged++->tags());
     schedule_.edit(route.destination, [&](Timeline& added_to) {

@@ -204,6 +204,7 @@ class TakeChanges::Adoption {
       const FrameNumber first = redates_salvos_ ? route.frame : take.place;  // see State::redate
       route.frame = changes_.schedule_.first_due(id_, held_.level_cuts[level].due);
       route.rescheduled = route.rescheduled || route.frame != first;
+      if (take.is_open()) route.reason += ", and its frame was picked by an entry that was lost";
       return;
     }
     recall_frame(take, route);

@@ -51,6 +51,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
     confirm(report.key() != 0 ? report.key() : entry.key(), report);
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return commit();
+  if (entry.has_picked()) pick(entry.picked(), *record);
   const auto supports = entry.stops_unsupported() ? supports_of(*record) : std::vector<Support>();
   for (RouteResult& route : record->result.routes) fail_if_undelivered(entry, route);
   if (entry.stops_all()) stop_for_refusal(entry, *record);
@@ -101,6 +102,33 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   withdraw_closing(entry, *record);
   stop_unsupported(*record, supports);
   return commit();
+}
+
+// The record then reads as if its entry had named that frame.
+void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
+  SalvoResult& salvo = record.result;
+  const PlantTime time = decode_time(picked.time());
+  if (salvo.outcome != Outcome::accepted || time > salvo.time) return;
+  salvo.frame = decode_frame(picked.frame());
+  salvo.time = time;
+  for (RouteResult& route : salvo.routes) {
+    if (route.state == TakeState::rejected || route.destination >= schedule_.size()) continue;
+    const FrameNumber frame = schedule_.first_due(route.destination, time);
+    change_take(route, record.entry, [&](Timeline& timeline, auto take) {
+      take->opens = {};
+      take->alone = false;
+      take->early = take->place < frame;
+      take->named_by = revision_;
+      bring_forward(timeline, record.entry, time, frame,
+                    [&](Take& earlier) { earlier.named_by = revision_; });
+    });
+    if (!route.rescheduled) route.frame = frame;
+  }
+  for (const pb::Note& warning : picked.warnings()) {
+    if (RouteResult* route = drafts_.take(record.key, warning.route());
+        route != nullptr && is_pending(route->state))
+      route->reason.append(route->reason.empty() ? "" : "; ").append(warning.reason());
+  }
 }
 
 void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
@@ -221,7 +249,7 @@ void TakeChanges::abandon(DestinationId destination, const Take& take, PlantTime
                           std::string_view cause) {
   RouteResult* route = drafts_.take(take.key, destination);
   if (route == nullptr || !is_pending(route->state)) return;
-  const bool never = schedule_.due(destination, take.frame) > gone_by;
+  const bool never = (take.is_open() ? take.opens : schedule_.due(destination, take.frame)) > gone_by;
   advance(Holder::log, route->state, never ? TakeState::cancelled : TakeState::unknown);
   route->levels = foresee(schedule_[destination], take);
   route->reason = fmt::format("{} before its {}", cause, never ? "frame" : "cut was confirmed");

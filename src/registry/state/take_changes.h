@@ -48,6 +48,7 @@ class TakeChanges {
   class Adoption;
   class Locking;
 
+  void pick(const pb::AmendEntry::Picked& picked, Record& record);
   void note_aired(DestinationId destination, SalvoKey key);
   // In take_supports.cpp.
   struct Support {

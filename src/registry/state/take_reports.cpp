@@ -143,7 +143,8 @@ bool TakeReports::has_ever_aired(const Plant& plant, Era era, DestinationId dest
 ReportedTake TakeReports::of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
                              const Take& take) {
   const OfNode* said = since(nodes, plant, destination, era, take.named_by);
-  if (said == nullptr) return {};
+  // Of an open take, silence may mean a cut on a frame that the log has yet to learn.
+  if (said == nullptr || take.is_open()) return {};
   const auto found = said->takes.find({destination, take.key});
   if (found == said->takes.end()) {
     const bool decided = said->decided_through >= due_at(plant.destinations[destination], take.frame);

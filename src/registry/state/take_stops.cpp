@@ -168,7 +168,9 @@ void TakeChanges::withdraw(const Record& record, RouteResult& route, const std::
     advance(Holder::log, route.state, TakeState::withdrawn);
     route.reason = cause;
     route.levels = foresee(timeline, *take);
-    timeline.withdrawn.push_back({record.key, schedule_.due(route.destination, take->place), revision_,
+    const FrameNumber soonest =
+        take->awaits_pick() ? schedule_.first_due(route.destination, take->opens) : take->place;
+    timeline.withdrawn.push_back({record.key, schedule_.due(route.destination, soonest), revision_,
                                   take->flows, take->reschedules > 0 ? take->frame : FrameNumber{}});
     take->entry = kGap;
     std::ranges::fill(take->flows, kKeepFlow);
