@@ -43,6 +43,17 @@ TEST(Linearize, ALaterImmediateTakeIsNeverPlacedEarlier) {
       explained({{"a", {2}, true}, {"b", {1}, true}}, {step(commit, 0, 1, 0), step(commit, 2, 3, 1)}));
 }
 
+TEST(Linearize, ATakeTakesOverOnlyFromAnUnplayedOneThatHasNoAnswerYet) {
+  const auto takes_over = [](bool unplayed, int answered) {
+    return explained(
+        {{"a", {2}, true, {}, unplayed}, {"b", {1}, true}},
+        {step(commit, 0, answered, 0), shows("a", 1, 2), step(commit, 5, 6, 1), shows("b", 20, 21)});
+  };
+  EXPECT_TRUE(takes_over(true, 10));
+  EXPECT_FALSE(takes_over(false, 10));
+  EXPECT_FALSE(takes_over(true, 4));
+}
+
 TEST(Linearize, AScheduledTakeCountsFromItsFrameUnlessCancelled) {
   const std::vector<LevelTake> takes{{"a", {9}, false}};
   const Step logged = step(commit, 0, 1, 0);

@@ -273,6 +273,34 @@ TEST(Takes, OnlyASalvoThatHasAgedOutOfTheHistoryMayBeShownWithoutItsRoutes) {
   }
 }
 
+// "a" is for frame 30, and never plays, since "b" has cut on 20.
+TEST(Takes, ATakeOverNeedsBothUnderWayTogetherAndARecordThatSaysSo) {
+  const auto judged = [](std::int64_t b_sent, bool replaced) {
+    Stage stage;
+    stage.post("a", 10, "accepted", 30, {{.destination = "mon1", .source = "cam2", .replaced = replaced}});
+    stage.post("b", b_sent, "accepted", 20, {{"mon1", "cam3"}});
+    stage.status(60, "live", "cam3");
+    return kinds(play(stage, {{20, "mon1", "cam3"}}));
+  };
+  EXPECT_THAT(judged(10, true), IsEmpty());
+  for (const auto& forged : {judged(10, false), judged(12, true)})
+    EXPECT_THAT(forged, testing::IsSupersetOf({"lost_change", "false_live"}));
+}
+
+TEST(Takes, ARouteIsEarlierThanItsSalvoOnlyByAPickWithinTheBounds) {
+  const auto judged = [](std::int64_t sent, std::int64_t bound, const std::string& reason) {
+    Stage stage;
+    stage.post("a", sent, "accepted", bound,
+               {{.destination = "mon1", .source = "cam2", .rescheduled_to = 20, .reason = reason}});
+    return kinds(play(stage, {{20, "mon1", "cam2"}}));
+  };
+  const std::string picked = "it cut on a frame that was picked while its node was out of touch";
+  EXPECT_THAT(judged(10, 30, picked), IsEmpty());
+  EXPECT_THAT(judged(10, 30, "it was late"), testing::Contains("misnamed"));
+  EXPECT_THAT(judged(10, 100, picked), testing::Contains("misnamed"));
+  EXPECT_THAT(judged(26, 30, picked), testing::Contains("wrong_source")) << "it cut before it was asked for";
+}
+
 TEST(Takes, ALookupDuringAStallSettlesNothing) {
   Stage stage;
   stage.post("a", 10, "accepted", 10, {{"mon1", "cam1"}});

@@ -84,7 +84,7 @@ void Crosspoint::replace_timeline(Timeline timeline, PlantTime now) {
         (active_.empty() && starts_on(take, next)))
       in_sight = &take - timeline.takes.data() + 1;
     if (const Take* known = take.late ? find_same(take) : nullptr;
-        known != nullptr && known->frame == take.frame && !known->awaits_pick())
+        known != nullptr && known->frame == take.frame)
       take.late = known->late;
     awaits_vouching_ = awaits_vouching_ || take.late;
     std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });
@@ -320,7 +320,7 @@ bool Crosspoint::has_first_try(FrameNumber frame) {
 // is still to fire, and no frame from the named one shows the old sources.
 bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
   const Take& named = timeline_.takes[take];
-  if (has_fired(take) || named.yields || named.awaits_pick()) return false;
+  if (has_fired(take) || named.yields) return false;
   if (SABOTAGED("fire-late")) return named.frame <= frame;
   if (named.frame > frame || named.late || runs_[take].state != TakeState::accepted) return false;
   return named.frame == named.place || !superseded(take, frame + 1);
@@ -446,7 +446,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
     }
     run.frame = frame;
     run.due = due_at(spec_, frame);
-    if (timeline_.takes[i].early) run.held_frame = timeline_.takes[i].frame;
+    if (const Take& take = timeline_.takes[i]; take.early || take.is_open()) run.held_frame = take.frame;
     if (SABOTAGED("fire-late")) run.state = TakeState::accepted;
     run.become(keeps_all(run.to) ? unplayed(i) : TakeState::cut);
     ++counts_.fired;

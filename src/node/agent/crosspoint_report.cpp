@@ -81,8 +81,6 @@ void Crosspoint::explain_miss(std::size_t take, pb::Miss& miss) const {
     miss.set_flow(whole_flow(run.lacking));
   } else if (run.displaced) {
     miss.set_step(pb::Miss::DISPLACED);
-  } else if (timeline_.takes[take].awaits_pick()) {
-    blame(pb::Miss::ENTRY, due_at(spec_, run.missed_at) - due);
   } else if (run.heard_too_late && run.named_at >= due) {
     blame(pb::Miss::ENTRY, run.named_at - due);
   } else if (run.heard_too_late) {

@@ -102,7 +102,8 @@ void CutScheduler::open(Plan& plan, PlantTime fetched_for, PlantTime after) cons
     if (route.state == TakeState::accepted) opens = std::max(opens, instant_for(destination, fetched_for));
   }
   plan.opens = std::min(frame_start(frame_from(opens, house), house), salvo.time);
-  plan.reach_by = plan.hints_by = {};  // nothing cuts by this entry alone, so no replica need vouch for it
+  plan.reach_by = salvo.time - kWriteAhead;  // a node that hears no pick cuts on the bound
+  plan.hints_by = {};
 }
 
 CutScheduler::Parties CutScheduler::parties_to(const SalvoRequest& request, const Plan& plan,

@@ -8,10 +8,12 @@ namespace {
 void note_airing(RouteResult& route, const pb::TakeReport& report) {
   route.aired_from = decode_frame(report.frame());
   if (report.has_held_frame() && decode_frame(report.held_frame()) != route.frame) {
-    route.frame = decode_frame(report.held_frame());
+    const FrameNumber logged = std::exchange(route.frame, decode_frame(report.held_frame()));
     route.rescheduled = true;
     route.reason.append(route.reason.empty() ? "" : "; ")
-        .append("it cut on a frame that was picked while its node was out of touch");
+        .append(route.frame < logged
+                    ? "it cut on a frame that was picked while its node was out of touch"
+                    : "it cut on the last frame that its entry allowed, for want of the pick");
   }
   if (report.due() != 0) route.aired_at = decode_time(report.due());
   for (int level = 0; level < report.to_size(); ++level) {

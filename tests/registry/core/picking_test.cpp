@@ -187,6 +187,48 @@ TEST_F(Picking, TheRecordLearnsThePickOfALoneNodeThatWasNotHeard) {
   EXPECT_EQ(counter(process("out2"), "takes_fired"), 1);
 }
 
+TEST_F(Picking, ANodeThatIsCutOffWithTheEntryCutsOnTheBoundAndTheRecordLearnsOfIt) {
+  const ProcessId node = process("out2");
+  bool is_cut_off = false;
+  drop([&](ProcessId from, ProcessId to, const pb::Control& message) {
+    is_cut_off = is_cut_off || message.has_pick();
+    return is_cut_off && (from == node || to == node);
+  });
+  const Answer answer = submit(both("east2"));
+  ASSERT_TRUE(take_at("far1") != nullptr && take_at("far1")->awaits_pick());
+  const FrameNumber bound = take_at("far1")->frame;
+  run(2s);
+  EXPECT_EQ(playing("mon1") + playing("far1"), "east2east2");
+  tap = nullptr;
+  run(2s);
+  const RouteResult route = lookup("east2")->routes[1];
+  EXPECT_EQ(route.state, TakeState::cut);
+  EXPECT_TRUE(route.rescheduled);
+  EXPECT_EQ(route.frame, bound);
+  EXPECT_EQ(route.aired_from, bound);
+  EXPECT_LT(answer->routes[1].frame, bound);
+  EXPECT_EQ(counter(node, "takes_fired"), 1);
+}
+
+TEST_F(Picking, AllCutOnTheBoundIfTheRegistryIsLostBeforeThePick) {
+  stall("out2", 100ms);
+  post(follower(), both("east2"));
+  run(30ms);
+  const FrameNumber bound = take_at("mon1")->frame;
+  tap = [](ProcessId, ProcessId, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    return message.parse(bytes) && message->has_push();  // the one that waits for the stalled node
+  };
+  for (const ProcessId replica : plant.replicas) sim.set_paused(replica, true);
+  run(1s);
+  EXPECT_EQ(playing("mon1") + playing("far1"), "east2east2");
+  tap = nullptr;
+  for (const ProcessId replica : plant.replicas) sim.set_paused(replica, false);
+  run(3s);
+  expect_cut_whole(lookup("east2"));
+  EXPECT_EQ(lookup("east2")->routes[0].frame, bound);
+}
+
 TEST(BringForward, OnOneFrameTheLaterInstantWins) {
   for (const auto& [picked, last] : {std::pair(10ms, 1U), std::pair(20ms, 2U)}) {
     Timeline timeline;
