@@ -370,17 +370,22 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     if (!rescheduled && grid.was_first_due_at(named, instant) &&
         (exchange.due <= offset_learned_[*take.destination] || state == Take::State::cancelled))
       named = planned;
-    // A pick that the log lacked is within the entry's bounds, and the record says so.
+    // A node that was out of touch may have cut on a pick that the log lacked, or on the bound for want of
+    // one. The entry gave it that frame before any withdrawal, and the record says which it was.
     constexpr Nanos kWidestBounds = 1500ms;
-    const bool was_picked = rescheduled && !salvo.asked_frame &&
-                            (planned - named) * grid.period() <= kWidestBounds &&
-                            text(field(routes[i], "reason")).find("was picked") != std::string_view::npos;
-    if ((named < planned && !was_picked) || (named != planned && !rescheduled))
+    const bool was_bounded =
+        rescheduled && !salvo.asked_frame && std::abs(planned - named) * grid.period() <= kWidestBounds &&
+        text(field(routes[i], "reason")).find(named < planned ? "was picked" : "its entry allowed") !=
+            std::string_view::npos;
+    if ((named < planned && !was_bounded) || (named != planned && !rescheduled))
       unexplained_frames_.emplace_back(&take, named);
     name_frame(take, planned);
     name_frame(take, named);
     if (named != planned) take.why_rescheduled = text(field(routes[i], "reason"));
-    if (state >= Take::State::failed) take.withdrawn_on = std::min(take.withdrawn_on.value_or(named), named);
+    if (state >= Take::State::failed) {
+      take.withdrawn_on =
+          was_bounded ? std::max(planned, named) : std::min(take.withdrawn_on.value_or(named), named);
+    }
     take.blames_source |=
         state == Take::State::failed && text(field(routes[i], "reason")).starts_with("its source was absent");
     if (state == Take::State::failed) take.failed_by = std::min(take.failed_by, exchange.answered);

@@ -73,6 +73,28 @@ TEST(Withdrawals, ACancelledTakeIsNeverRescheduled) {
   EXPECT_THAT(cut_on(stage, 300), ElementsAre("withdrawn_renamed"));
 }
 
+TEST(Withdrawals, AnotherFrameIsNoNewOneOnlyIfItsEntryBoundedThat) {
+  const auto is_renamed = [](std::int64_t frame, const std::string& reason) {
+    Stage stage;
+    stage.post("a", 10, "accepted", 50, {{"mon1", "cam2"}});
+    stage.ask("DELETE", "a", 20, "accepted", 50, {{"mon1", "cam2", "cancelled"}});
+    stage.ask("GET", "a", 250, "accepted", 50,
+              {{.destination = "mon1",
+                .source = "cam2",
+                .state = "cancelled",
+                .rescheduled_to = frame,
+                .reason = reason}});
+    return std::ranges::count(cut_on(stage, 300), "withdrawn_renamed") != 0;
+  };
+  const std::string bound = "it cut on the last frame that its entry allowed, for want of the pick";
+  const std::string picked = "it cut on a frame that was picked while its node was out of touch";
+  EXPECT_FALSE(is_renamed(65, bound));
+  EXPECT_FALSE(is_renamed(40, picked));
+  EXPECT_TRUE(is_renamed(65, picked));
+  EXPECT_TRUE(is_renamed(65, "it was late"));
+  EXPECT_TRUE(is_renamed(200, bound));
+}
+
 // Two takes name frame 50, and the second wins it.
 TEST(AsRun, NamesOnlyTheTakeThatPlayedWithItsSourcesAndFrame) {
   const auto judged = [](const std::string& id, const std::string& from, const std::string& to,
