@@ -1173,7 +1173,7 @@ A model that wrote none of them read the changes up to 57e555e6. It ran nothing,
 | drills' operators ask a second replica after about 25 ms, not 200 | The commands do so too, and no limit moved. It changes every drill's workload, so times of failover cannot be set beside older ones. |
 | `three-hubs-apart`, `plane-lost`, `salvo-past-the-cpus` | Each is new, and its draft was changed after it failed. The first draft is kept as `KnownIssue.region-rejoins`. The second, with 0.2% loss, failed P6 on 4 of 101 seeds and has no test. The third lost 8 frames, as `saturated-host` does. |
 | judge and linearizer: take-overs and picks | They follow P2. A later take may go first only if both were under way together, and the record says that the other never played. A route may be up to 1.5 s earlier than its salvo if it is `renamed` and its reason says that it was picked. The first form also needed a frame after the request. Both rest on the product's own word. Forgeries of each were tested afterwards. |
-| judge: a withdrawn take that had an open entry | It may be `renamed` to its pick or its bound, within 1.5 s, if its reason says which. The entry gave it that frame before the withdrawal. With every take forced open, 10 of 500 seeds had been charged for an earlier pick. Forgeries test it. |
+| judge: a withdrawn take that had an open entry | It may be `renamed` to its pick or its bound, within 1.5 s, if its reason says which. The entry gave it that frame before the withdrawal. With every take forced open, 10 of 500 seeds had been charged for an earlier pick. Forgeries test it. The linearizer also lets a later take pass one that the record says cut on an unheard pick. |
 | `search-cues` starts at 500000633, not 500000000 | Seed 500000632 began to mute 4 frames, and is now a known issue. Its drill fails on 1 of 441 seeds of noise, before and after. |
 | `seed-10500017857` has seed 9 | Picked again so that the open bug still shows: on 11 of 20 seeds before, and 8 now. |
 | `Arming.ASourceThatIsDrainedMeanwhileIsRejected` requires all | The same assertions. A plain take is now committed before the drain, and this test no longer covers it. |

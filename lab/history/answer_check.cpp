@@ -105,7 +105,10 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
            (!immediate && field(answer.json.at("routes").at(route), "unchanged") == true);
   });
   const bool replaced = std::ranges::any_of(salvo.accepted, [&](const Answer& answer) {
-    return field(answer.json.at("routes").at(route), "replaced") == true;
+    const auto& said = answer.json.at("routes").at(route);
+    // One that cut on a pick which the log lacked did not play on its salvo's frame either.
+    return field(said, "replaced") == true ||
+           text(field(said, "reason")).find("was picked") != std::string::npos;
   });
   // One that yields is wanted only once the log holds that a node, unaware of the lock, fired it on its
   // frame.

@@ -27,7 +27,7 @@ void OpenSalvos::note(PlantTime now, const Crosspoint& crosspoint, Revision had,
 void OpenSalvos::on_pick(const pb::Pick& pick) {
   const auto salvo = std::ranges::find(salvos_, pick.key(), &Salvo::key);
   if (salvo == salvos_.end() || pick.term() < salvo->word.term()) return;
-  if (pick.term() > salvo->word.term()) salvo->pause = 0ns;
+  if (pick.time() == 0) salvo->pause = 0ns;
   salvo->word.set_term(pick.term());
   if (pick.time() != 0 && salvo->word.picked() == 0) hold(*salvo, decode_time(pick.time()));
 }

@@ -128,6 +128,11 @@ void Picker::decide(SalvoKey key, Salvo& salvo) {
   };
   if (!salvo.alone && std::ranges::none_of(salvo.parties, is_awaited)) {
     name(key, salvo, soonest(salvo), true);
+  } else if (context_.steady() >= salvo.last_call && salvo.alone && !std::exchange(salvo.asked_again, true)) {
+    // Its word may have come while this leader could not act, and its repeats have grown rare.
+    salvo.last_call = context_.steady() + timing::kLastCall;
+    for (const auto& [node, party] : salvo.parties) salvo.last_call += 2 * way_to(node);
+    tell(key, salvo);
   } else if (context_.steady() >= salvo.last_call) {
     name(key, salvo, salvo.bound, salvo.own);
   }

@@ -53,6 +53,7 @@ class Picker {
     PlantTime written;  // the latest of its nodes'
     SteadyTime last_call;
     std::optional<PlantTime> picked;
+    bool asked_again = false;  // its lone node
     bool called_off = false;
     bool closed = false;
   };

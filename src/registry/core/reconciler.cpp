@@ -36,6 +36,29 @@ SteadyTime Reconciler::poll() {
   return is_waiting() ? std::min(next, context_.steady() + NodeReports::kProbeRepeat) : next;
 }
 
+// A take that cut on a pick which the log lacked may stand behind one that played after it. The node then
+// seems astray, but it is the log that is wrong. Returns whether that is being mended.
+bool Reconciler::reorders(DestinationId id) {
+  for (const Take& take : context_.state.timeline(id).takes) {
+    const pb::TakeReport* report = reports_.of(id, take).report;
+    if (report == nullptr || !report->has_held_frame() || decode_frame(report->held_frame()) >= take.place)
+      continue;
+    if (amendments_.has(take.key)) return true;
+    pb::Entry entry;
+    pb::AmendEntry& amend = *entry.mutable_amend();
+    amend.set_key(take.key);
+    amend.mutable_picked();
+    amend.set_brought_forward(true);
+    amend.add_rescheduled(id);
+    amend.add_frames(report->held_frame());
+    amend.add_causes("its node had picked a frame, and was not heard");
+    amend.add_cause_of(0);
+    amendments_.propose(entry);
+    return true;
+  }
+  return false;
+}
+
 // A repair puts back a destination that fired a withdrawn take. It is a salvo of the registry's own, so it
 // names a frame and is on record like any other.
 void Reconciler::repair() {
@@ -44,7 +67,8 @@ void Reconciler::repair() {
   for (const auto& [node, said] : context_.evidence.takes().troubled()) {
     for (const pb::Stray& stray : said->strays) {
       const DestinationId id = stray.destination();
-      if (reports_.is_current(node) && stray.revision() == context_.state.timeline(id).revision)
+      if (reports_.is_current(node) && stray.revision() == context_.state.timeline(id).revision &&
+          !reorders(id))
         destinations.push_back(id);
     }
   }

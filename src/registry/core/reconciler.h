@@ -34,6 +34,7 @@ class Reconciler {
   SteadyTime poll();
 
  private:
+  bool reorders(DestinationId id);
   void repair();
 
   Context& context_;

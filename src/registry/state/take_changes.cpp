@@ -51,7 +51,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
     confirm(report.key() != 0 ? report.key() : entry.key(), report);
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return commit();
-  if (entry.has_picked()) pick(entry.picked(), *record);
+  if (entry.has_picked() && !entry.brought_forward()) pick(entry.picked(), *record);
   const auto supports = entry.stops_unsupported() ? supports_of(*record) : std::vector<Support>();
   for (RouteResult& route : record->result.routes) fail_if_undelivered(entry, route);
   if (entry.stops_all()) stop_for_refusal(entry, *record);
@@ -63,6 +63,14 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   };
   for (int i = 0; i < entry.rescheduled_size(); ++i) {
     amend(entry.rescheduled(i), [&](RouteResult& route, Timeline& timeline, auto take) {
+      // It has cut already, on a pick that the log lacked. Its route learns that frame as it is settled.
+      if (entry.has_picked()) {
+        const FrameNumber frame = decode_frame(entry.frames(i));
+        take->early = true;
+        take->named_by = revision_;
+        return bring_forward(timeline, record->entry, schedule_.due(route.destination, frame), frame,
+                             [&](Take& earlier) { earlier.named_by = revision_; });
+      }
       take->frame = decode_frame(entry.frames(i));
       if (!take->aired) note_new_frame(route, *take, cause_of_miss(entry, i));
       take->named_by = revision_;

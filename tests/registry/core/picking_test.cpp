@@ -187,6 +187,20 @@ TEST_F(Picking, TheRecordLearnsThePickOfALoneNodeThatWasNotHeard) {
   EXPECT_EQ(counter(process("out2"), "takes_fired"), 1);
 }
 
+TEST_F(Picking, ACueThatFollowsAnUnheardPickIsNotUndone) {
+  const Answer cue = submit({.id = "cue", .frame = frame_in(150ms), .routes = {route("far1", "west2")}});
+  drop([id = process("out2")](ProcessId from, ProcessId, const pb::Control&) { return from == id; });
+  const Answer lone = submit({.id = "lone", .routes = {route("far1", "east1")}});
+  ASSERT_GT(lone->frame, cue->frame);
+  tap = nullptr;
+  run(2s);
+  EXPECT_EQ(playing("far1"), "west2");
+  EXPECT_EQ(counter(leader(), "repairs"), 0);
+  EXPECT_LT(lookup("lone")->routes[0].aired_from, cue->routes[0].frame);
+  EXPECT_EQ(lookup("lone")->routes[0].frame, lookup("lone")->routes[0].aired_from);
+  expect_cut_whole(cue);
+}
+
 TEST_F(Picking, ANodeThatIsCutOffWithTheEntryCutsOnTheBoundAndTheRecordLearnsOfIt) {
   const ProcessId node = process("out2");
   bool is_cut_off = false;
