@@ -446,6 +446,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
     }
     run.frame = frame;
     run.due = due_at(spec_, frame);
+    run.held_frame.reset();  // one that was replaced may be wanted again
     if (const Take& take = timeline_.takes[i]; take.early || take.is_open()) run.held_frame = take.frame;
     if (SABOTAGED("fire-late")) run.state = TakeState::accepted;
     run.become(keeps_all(run.to) ? unplayed(i) : TakeState::cut);
