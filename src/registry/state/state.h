@@ -16,7 +16,7 @@ namespace fabric::registry {
 // Every entry and snapshot states this. It names both their layout and the rules by which an entry applies,
 // so raise it in any release that changes either. A replica stops at a later one, since it would otherwise
 // come to differ from the others unseen.
-inline constexpr std::uint32_t kStoredFormat = 5;
+inline constexpr std::uint32_t kStoredFormat = 6;
 
 // Formats since this one have only added fields, and an entry without them applies as it always did. So a new
 // rule must hang on a new field. Earlier formats are for registry/migration.
