@@ -51,6 +51,7 @@ WorkloadSpec read_traffic(const boost::json::value& json) {
   take(spec.galleries, fields.integer("galleries", 1, 100));
   take(spec.operators, fields.integer("operators", 1, kLarge));
   take(spec.venue_interval, fields.time("venue_interval"));
+  spec.stations = fields.flag("stations");
   fields.refuse_unread();
   if (std::min({spec.salvo_interval, spec.surge_interval, spec.shift_interval, spec.venue_interval}) < 1ms) {
     throw std::invalid_argument("the traffic's intervals must be 1 ms or more");

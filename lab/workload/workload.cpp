@@ -9,6 +9,7 @@
 
 #include "lab/workload/desk.h"
 #include "lab/workload/galleries.h"
+#include "lab/workload/stations.h"
 #include "plant/cheapest.h"
 #include "plant/timing.h"
 
@@ -109,6 +110,7 @@ std::size_t big_salvo_routes(const Plant& plant, const WorkloadSpec& spec) {
 std::vector<TimedSalvo> make_workload(const Plant& plant, const WorkloadSpec& spec, Nanos length,
                                       std::uint64_t seed) {
   if (spec.galleries > 0) return make_gallery_workload(plant, spec, length, seed);
+  if (spec.stations) return make_station_workload(plant, spec, length, seed);
   Desk desk(plant, spec, Dice(seed, 1));
   if (desk.switching_destinations() == 0 || length <= 0s || spec.changes_per_s <= 0) return {};
   Dice dice(seed, 2);

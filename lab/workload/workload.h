@@ -43,6 +43,12 @@ struct WorkloadSpec {
   std::size_t galleries = 0;
   std::size_t operators = 40;
   Nanos venue_interval = 15s;
+
+  // Or, with `stations`: the hubs' sources are feeds, and outputs elsewhere get `changes_per_s` single takes.
+  // In every `salvo_interval` a salvo cuts the first outputs of `small_salvo_routes` to `salvo_routes`
+  // stations: `cold_share` of them to the least watched of the feeds that began cold, and the rest to
+  // another.
+  bool stations = false;
 };
 
 struct TimedSalvo {
