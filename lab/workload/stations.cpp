@@ -32,8 +32,9 @@ class Network {
     for (SourceId id = 0; id < plant.sources.size(); ++id) {
       if (is_at_hub(plant.sources[id].node)) (viewers(id) > 0 ? warm_ : cold_).push_back(id);
     }
-    if (warm_.size() < 2 || cold_.empty())
-      throw std::invalid_argument("stations need two feeds that are watched at first, and one that is not");
+    for (; warm_.size() < cold_.size(); cold_.pop_back()) warm_.push_back(cold_.back());
+    if (outputs_.empty() || warm_.size() < 2 || cold_.empty())
+      throw std::invalid_argument("the traffic needs a station, and three feeds of which one is unwatched");
   }
 
   boost::json::array take() {

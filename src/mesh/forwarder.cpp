@@ -48,7 +48,7 @@ void Forwarder::on_message(LocalTime now, PortId port, const wire::TrunkMessage&
   Downstream& downstream = downstreams_[port];
   if (message.sequence() > downstream.sequence) {
     for (const StreamId stream : message.leaves()) {
-      if (stream < streams_.count() && !offered_.contains({port, stream})) unsubscribe(port, stream);
+      if (stream < streams_.count() && !is_on_offer(port, stream)) unsubscribe(port, stream);
     }
     if (message.has_hello()) on_restatement(port, message.hello());
   }
@@ -94,13 +94,17 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
     ++wants_refused_;
     return;
   }
+  const bool fresh = !downstream.joined.has(stream);
   subscribe(port, stream);
+  if (fresh && want.has_first()) catch_up_if_narrow(now, port, stream, want.first());
   const Nanos trip = std::min<Nanos>(want.trip_ms() * 1ms + joins_.round_trip_of(port), longest_round_trip());
   const PacketRange range{want.first(), want.count(), want.repair(), static_cast<std::uint16_t>(trip / 1ms)};
   if (relays_ && !joins_.joined(stream)) {
     join_upstream(now, stream, want.has_first() ? std::optional(range) : std::nullopt, port_bit(port));
+  } else if (want.has_first() && !fresh && downstream.behind.contains(stream)) {
+    ask_while_behind(port, {stream, range, now});
   } else if (want.has_first() && !downstream.deferred.has(stream)) {
-    if (!range.repair || !is_queued(port, stream, range)) downstream.requests.push_back({stream, range, now});
+    if (!range.repair || !is_queued(port, stream, range)) enqueue(downstream, {stream, range, now});
   }
 }
 
@@ -127,11 +131,14 @@ void Forwarder::join_early(LocalTime now, StreamId stream, std::uint32_t first) 
 
 void Forwarder::offer(LocalTime now, PortId port, StreamId stream, std::uint32_t first) {
   if (!may_carry(stream, port)) return;
+  // On a narrow link, a second copy of what is flowing would hold up the takes that need theirs.
+  const Downstream& downstream = downstreams_[port];
+  if (downstream.joined.has(stream) && is_narrow(port, bit_rate(stream))) return;
   wire::Want want;
   want.set_stream(stream);
   want.set_first(first);
   on_want(now, port, want);
-  offered_[{port, stream}] = now;
+  offered_[{port, stream}] = {now, downstream.behind.contains(stream)};
   downstreams_[port].offers.add_offered(stream);
   announce_if_full(port);
 }
@@ -169,7 +176,7 @@ void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
       const int bit = std::countr_zero(changed);
       const StreamId stream = 8 * at + bit;
       if ((stated >> bit & 1) == 0) {
-        if (!offered_.contains({port, stream})) unsubscribe(port, stream);
+        if (!is_on_offer(port, stream)) unsubscribe(port, stream);
       } else if (may_carry(stream, port)) {
         subscribe(port, stream);
         if (relays_ && !joins_.joined(stream)) joins_.join(stream, std::nullopt);
@@ -212,13 +219,19 @@ void Forwarder::set_ports(StreamId stream, PortMask ports) {
 
 void Forwarder::subscribe(PortId port, StreamId stream) {
   if (relays_ && fanouts_[stream].ports == 0) make_room_for(stream);
-  if (!downstreams_[port].joined.has(stream)) confirmations_.repeat(stream, port);
+  if (!downstreams_[port].joined.has(stream)) {
+    confirmations_.repeat(stream, port);
+    downstreams_[port].load += bit_rate(stream);
+  }
   set_ports(stream, fanouts_[stream].ports | port_bit(port));
   downstreams_[port].joined.add(stream);
 }
 
 void Forwarder::unsubscribe(PortId port, StreamId stream) {
   set_ports(stream, fanouts_[stream].ports & ~port_bit(port));
+  if (downstreams_[port].joined.has(stream)) downstreams_[port].load -= bit_rate(stream);
+  fanouts_[stream].behind &= ~port_bit(port);
+  downstreams_[port].behind.erase(stream);
   downstreams_[port].joined.remove(stream);
   downstreams_[port].deferred.remove(stream);
   downstreams_[port].paced.erase(stream);
@@ -248,7 +261,7 @@ void Forwarder::expire(LocalTime now) {
   confirmations_.expire(now);
   const std::uint64_t quota = keepers_.ports_kept() > 0 ? largest_quota_ : largest_quota_ / kBackfillOneIn;
   relays_ ? backlog_.expire(now, quota + kSparePackets) : backlog_.expire(now);
-  std::erase_if(offered_, [&](const auto& each) { return abs(now - each.second) > longest_round_trip(); });
+  std::erase_if(offered_, [&](const auto& each) { return abs(now - each.second.at) > longest_round_trip(); });
   for (; !joined_early_.empty() && abs(now - joined_early_.front().first) > longest_round_trip();
        joined_early_.pop_front()) {
     --expected_[joined_early_.front().second];

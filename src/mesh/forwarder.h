@@ -25,7 +25,7 @@ class Forwarder {
   // Likewise for what a router has received. Returns whether its live runs are to be kept.
   bool take_in(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
     const bool live = !datagrams.bytes.empty() && wire::is_live(wire::TrunkKind{datagrams.bytes.front()});
-    const bool kept = keepers_.keeps(port, live ? datagrams.bytes.size() : 0);
+    const bool kept = keepers_.keeps(port, live ? datagrams.bytes.size() : 0) || any_behind_;
     if (kept) backlog_.keep(now, hold);
     return kept;
   }
@@ -35,7 +35,9 @@ class Forwarder {
   [[gnu::always_inline]] void forward_live(const Run& run, PortMask sent_by = 0) {
     Fanout& fanout = fanouts_[run.stream];
     backlog_.add(fanout.chain, run, true);
-    send_live(fanout.ports & ~sent_by, run);
+    send_live(fanout.ports & ~sent_by & ~fanout.behind, run);
+    if (fanout.behind != 0) [[unlikely]]
+      queue_live(fanout.behind, run);
   }
 
   // Without keeping it.
@@ -92,6 +94,7 @@ class Forwarder {
  private:
   struct Fanout {
     PortMask ports = 0;
+    PortMask behind = 0;  // those of them that are catching up
     Backlog::Chain chain;
     std::uint32_t passed_to = 0;  // the end of the latest live run that was not kept
     std::uint32_t passed_at = 0;  // coarse(), or 0 for never
@@ -113,6 +116,16 @@ class Forwarder {
     int repeats = 0;                           // how often they have been sent already
   };
 
+  struct Offer {
+    LocalTime at;
+    bool narrow = false;
+  };
+
+  struct CatchUp {
+    std::uint32_t first = 0;  // the packet that it was joined from
+    LocalTime since;
+  };
+
   struct Downstream {
     StreamSet joined;
     StreamSet deferred;     // their backfill is waiting here, so to ask for it again would only send it twice
@@ -128,6 +141,10 @@ class Forwarder {
     std::uint64_t drained = 0;    // how many of them a link of that capacity has carried
     std::uint64_t allowance = 0;  // backfill may go while the count of bytes sent is under this
     LocalTime drained_at;
+    std::int64_t load = 0;     // the bit rate of all that is joined
+    std::int64_t joining = 0;  // and of those that were joined with backfill, since `joining_since`
+    LocalTime joining_since;
+    std::map<StreamId, CatchUp> behind;
     wire::TrunkMessage offers;  // that it has not been told of
   };
 
@@ -156,7 +173,18 @@ class Forwarder {
   void set_quota(StreamId stream, std::uint32_t packets);
   static bool is_repeat(LocalTime now, Downstream& downstream, std::uint32_t number);
 
+  // In forwarder_catch_up.cpp.
+  void catch_up_if_narrow(LocalTime now, PortId port, StreamId stream, std::uint32_t first);
+  bool is_narrow(PortId port, std::int64_t joining) const;
+  bool is_on_offer(PortId port, StreamId stream) const;
+  void enqueue(Downstream& downstream, Request request) const;
+  void queue_live(PortMask ports, const Run& run);
+  void ask_while_behind(PortId port, Request request);
+  void end_catching_up(LocalTime now, PortId port);
+  std::int64_t bit_rate(StreamId stream) const;
+
   // In forwarder_backfill.cpp.
+  std::int64_t rate_of(PortId port) const;  // its link's capacity, or less if that is measured
   void answer(LocalTime now, PortId port, Request request);
   void send_part(LocalTime now, PortId port, const Request& part, std::span<const Run> runs);
   static void pace(Downstream& downstream, const Request& rest, PacketRange whole);
@@ -190,11 +218,12 @@ class Forwarder {
   bool relays_;  // a router; any other process sends only its own flows
   Streams streams_;
   Nanos retention_{0};
+  bool any_behind_ = false;
   StreamTable<Asked> asked_;
   std::vector<Downstream> downstreams_;
   std::deque<std::pair<LocalTime, StreamId>> joined_early_;
   StreamTable<std::uint32_t> expected_;  // how often each is among those
-  std::map<std::pair<PortId, StreamId>, LocalTime> offered_;
+  std::map<std::pair<PortId, StreamId>, Offer> offered_;
   std::vector<StreamId> standby_;      // sorted
   StreamTable<std::uint32_t> quotas_;  // the packets in each joined stream's backlog time
   std::uint64_t quota_ = 0;            // their sum

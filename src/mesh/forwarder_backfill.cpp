@@ -52,10 +52,11 @@ void Forwarder::forward_backlog(LocalTime now, const Run& run, const BufferHold&
 // Several upstream links can fill a downstream one, so relayed backfill waits its turn like any other.
 void Forwarder::defer(Downstream& downstream, const Request& part) {
   Request* last = downstream.requests.empty() ? nullptr : &downstream.requests.back();
-  if (last != nullptr && last->stream == part.stream && !last->whole && last->range.extend(part.range))
+  if (last != nullptr && last->stream == part.stream && !last->whole && downstream.behind.empty() &&
+      last->range.extend(part.range))
     return;
   if (downstream.requests.size() < kMaxRequests) {
-    downstream.requests.push_back(part);
+    enqueue(downstream, part);
     downstream.deferred.add(part.stream);
   } else {
     ++requests_expired_;
@@ -74,13 +75,18 @@ bool Forwarder::is_queued(PortId port, StreamId stream, PacketRange repair) cons
   });
 }
 
+std::int64_t Forwarder::rate_of(PortId port) const {
+  const std::int64_t limit = paths_.figures_out(port_of(port)).rate;
+  return limit != 0 ? std::min(limit, downstreams_[port].capacity) : downstreams_[port].capacity;
+}
+
 bool Forwarder::serve(LocalTime now) {
   bool waiting = false;
+  any_behind_ = false;
   for (PortId port = 0; port < downstreams_.size(); ++port) {
     Downstream& downstream = downstreams_[port];
     announce_offers(port);  // ahead of their backfill
-    const std::int64_t limit = paths_.figures_out(port_of(port)).rate;
-    const std::int64_t rate = limit != 0 ? std::min(limit, downstream.capacity) : downstream.capacity;
+    const std::int64_t rate = rate_of(port);
     // Live packets count toward the link's queue but never wait for it, so backfill gets what they leave.
     const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(downstream.drained_at, now), 0ns, 1s);
     downstream.drained = std::min(downstream.drained + bytes_in(elapsed, rate), downstream.sent);
@@ -88,6 +94,8 @@ bool Forwarder::serve(LocalTime now) {
     step(now, downstream);
     serve_requests(now, port);
     serve_repeats(now, port);
+    if (!downstream.behind.empty()) end_catching_up(now, port);
+    any_behind_ |= !downstream.behind.empty();
     waiting |= !downstream.requests.empty() ||
                (!downstream.repeats.empty() && downstream.repeats.front().at < now + kBackfillQueue);
     downstream.sent = trunks_.bytes_sent(port);
@@ -159,7 +167,9 @@ void Forwarder::answer(LocalTime now, PortId port, Request request) {
     const std::uint32_t first = found.runs.front().first;
     const PacketRange all{first, found.runs.back().end() - first};
     // A picture is of no use in part, however low its rate.
-    const Nanos at_once = std::max(backfill::kAtOnce + request.range.trip_ms * 1ms,
+    // Where the link sets the pace, more would only hold up the first frames of the take's other flows.
+    const bool behind = downstreams_[port].behind.contains(request.stream);
+    const Nanos at_once = std::max(behind ? 0ns : backfill::kAtOnce + request.range.trip_ms * 1ms,
                                    frame_period(plant_->flows[streams_.flow(request.stream)].format.rate));
     const std::uint32_t count = request.range.repair || SABOTAGED("backfill-floods")
                                     ? all.count
@@ -198,9 +208,7 @@ void Forwarder::step(LocalTime now, Downstream& downstream) {
     const Nanos elapsed = std::min(abs(now - std::max(rest.at, last)), retention_);
     Request part = rest;
     part.range.count = std::min(packets_in(rest.stream, backfill::kPace * elapsed), rest.range.count);
-    if (part.range.count != 0)
-      downstream.requests.insert(std::ranges::upper_bound(downstream.requests, part.at, {}, &Request::at),
-                                 part);
+    if (part.range.count != 0) enqueue(downstream, part);
     rest.range = {rest.range.first + part.range.count, rest.range.count - part.range.count};
     each = rest.range.count == 0 ? downstream.paced.erase(each) : std::next(each);
   }

@@ -13,6 +13,10 @@ inline constexpr Nanos kAtOnce = 60ms;
 // The rest follows this many times as fast as it plays, which soon leaves time for repairs.
 inline constexpr int kPace = 4;
 
+// Whether a link with this bit rate to spare, beside the live media of those that are joining, is too narrow
+// for that. Then they come in order, with their live media last.
+constexpr bool is_narrow(std::int64_t joining, std::int64_t spare) { return kPace * joining > spare; }
+
 // It goes in steps, at wake-ups that come anyway. Those are a slot apart at most.
 inline constexpr Nanos kShortestStep = 6ms;
 inline constexpr Nanos kLongestStep = kShortestStep + 10ms;

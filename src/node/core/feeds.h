@@ -186,6 +186,7 @@ class Feeds {
   void start_on_clock(PlantTime now);
   static Leg::Range still_paced(const Held& held, PlantTime now);
   PacketNumber expected_to(std::size_t index, PlantTime now) const;
+  bool is_catching_up(std::size_t index) const;
   bool can_wait_for_a_gap(std::size_t index, Nanos link_offset) const;
   PlantTime check(std::size_t index, PlantTime now);
   PlantTime check_gaps(std::size_t index, PlantTime now);

@@ -135,6 +135,9 @@ Carriage Feeds::carriage(std::size_t index, Plane plane, PlantTime now, const De
   if (latest == PacketNumber{} && held.shed != plane && lines_[index].feed.last_stored() != PacketNumber{} &&
       abs(now - held.joined_at) < held.round_trip + frame_period(packing.packet_rate()) + Leg::kSilence)
     return Carriage::unproven;
+  if (is_catching_up(index) && held.shed != plane &&
+      now - packing.packet_start(lines_[index].feed.newest()) < held.useful_for)
+    return Carriage::unproven;
   if (behind && !watch.trails) {
     watch.leg.start_again(latest);  // the gap will show whether it or the source was silent
     return Carriage::fails;

@@ -171,7 +171,8 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   if (can_wait_for_a_gap(index, held.shortest_offset)) overdue_to = std::min(overdue_to, line.feed.newest());
   overdue_to = std::max(overdue_to, held.needed_to);
   // What waits in a queue is not lost, and a second copy would wait behind it.
-  const bool queued = is_overloaded() || (congestion_.has(held.flow) && congestion_.is_late(now, held.flow));
+  const bool queued = is_overloaded() || is_catching_up(index) ||
+                      (congestion_.has(held.flow) && congestion_.is_late(now, held.flow));
   const PacketNumber lost_to = queued ? passed : std::max(passed, overdue_to);
   if (held.whole_to >= lost_to) return is_overloaded() ? now + plant_->tick : now;
   // The plane that it kept is losing packets, or has stopped with half of the slack left for the other. But
@@ -198,6 +199,12 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   held.asked_to = SABOTAGED("no-repair") ? lost_to : request_missing(index, now, first, lost_to);
   asked_at_ = now;
   return held.quiet_until = now + kShortestRetry;
+}
+
+// Only backfill has come, so a narrow link is bringing the flow in order (mesh/forwarder_catch_up.cpp).
+bool Feeds::is_catching_up(std::size_t index) const {
+  const Line& line = lines_[index];
+  return std::ranges::max(line.delivered) == PacketNumber{} && line.feed.last_stored() != PacketNumber{};
 }
 
 // The part of its backfill that the sender may be keeping for later.

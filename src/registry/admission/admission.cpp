@@ -41,6 +41,9 @@ constexpr std::int64_t kLaterJoinsOneIn = 4;
 // hold up only later salvos.
 constexpr int kCopies = 2;
 
+// Of a flow that comes in order: the first frame, and the next, in which its last packet of sound may end.
+constexpr int kFramesAwaitedInOrder = 2;
+
 // A flow may play nearby in one plane alone. A take waits for the other, unless that follows within this
 // time.
 constexpr Nanos kLongestUnprotected = 20ms;
@@ -218,6 +221,7 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   }
   const FlowId cut_off = add_fetches(ready.late, result.fetch);
   result.refusal = check_capacity(destination, trees_, demands_);
+  result.full = !late && !result.refusal.empty();
   if (late) {
     result.slow = result.refusal.empty() && cut_off == kNoFlow;
     result.refusal = describe_late(plant_, *ready.unmet, destination);
@@ -318,6 +322,7 @@ void Admission::begin_salvo(SteadyTime now) {
   queues_.resize(joining_.size(), {now});
   fetched_by_.resize(plant_.flows.size());
   work_.resize(plant_.processes.size());
+  any_big_ = false;
   most_work_ = deepest_ = wait_to_join_ = 0ns;
 }
 
@@ -332,6 +337,9 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
   std::int64_t all = 0;
   for (const FlowTrees::Demand& demand : demands_) all += added_load(demand);
   for (const Transits& each : transits_) fetched_by_[each.flow] = salvo_;
+  any_big_ = any_big_ || std::ranges::any_of(transits_, [&](const Transits& each) {
+               return plant_.flows[each.flow].format.big();
+             });
   Nanos longest{0};
   for (const FlowTrees::Demand& demand : demands_) {
     if (demand.standing_by) continue;
@@ -342,10 +350,16 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     queue.room = std::max<std::int64_t>(spare - spare / kLaterJoinsOneIn, 1);
     const double slowness =  // the time for each second of backlog
         static_cast<double>(joining_[demand.way]) / static_cast<double>(queue.room);
-    respect_guards(demand.way);
+    // A flow that comes in order has its own live media's share of the link too, and so outruns playout.
+    const bool in_order = !any_big_ && slowness * backfill::kPace > 1;
+    const Nanos wait = in_order ? std::chrono::duration_cast<Nanos>(std::min(backlog, kFramesAwaitedInOrder * frame_period(destination.rate)) *
+                                                                    (slowness / (1 + slowness)))
+                                : wait_for_past(backlog, slowness);
+    if (!in_order) respect_guards(demand.way);
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
-    queue.own = std::max(queue.own, std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0)));
-    longest = std::max(longest, std::min(ahead + wait_for_past(backlog, slowness), backlog));
+    queue.own = std::max(
+        queue.own, in_order ? wait : std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0)));
+    longest = std::max(longest, std::min(ahead + wait, backlog));
     const bool spread = demand.bit_rate >= kBigBitRate &&
                         paths_.strain(trees_.sender(demand.way)) == Strain::none &&
                         paths_.strain(trees_.sender(demand.way ^ 1)) == Strain::none;

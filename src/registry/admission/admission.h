@@ -30,6 +30,7 @@ struct Admitted {
   std::string refusal;       // the cause; empty if the route is admitted
   bool unreachable = false;  // the only cause is that no plane has a path just now
   bool slow = false;         // or that its paths measure too long or too narrow just now
+  bool full = false;         // the cause is that a link lacks capacity
   bool two_clocks = false;   // its flows come from more than one node
   Fetch fetch;               // the longest round trip and the most hops among its flows
 };
@@ -149,7 +150,8 @@ class Admission {
   std::vector<std::uint64_t> fetched_by_;      // by flow: the last salvo whose backfill counted it
   std::uint64_t salvo_ = 1;
   SteadyTime began_;
-  Nanos deepest_{0};  // the most of the past that any of its routes may need
+  Nanos deepest_{0};      // the most of the past that any of its routes may need
+  bool any_big_ = false;  // of its pictures
   Nanos most_work_{0};
   Nanos wait_to_join_{0};
   std::vector<FlowTrees::Way> joined_;  // where this salvo has backfill

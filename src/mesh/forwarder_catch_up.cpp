@@ -1,0 +1,97 @@
+// How a stream is joined over a link that is too narrow for its backfill to keep pace beside its live media.
+// Live media is a whole link offset from being due, so there it queues behind the backfill. The stream then
+// comes in order, at no less than the rate for which it was admitted. See journal/narrow-lines.md.
+#include "base/io/sabotage.h"
+#include "mesh/forwarder.h"
+#include "plant/timing.h"
+
+namespace fabric {
+
+std::int64_t Forwarder::bit_rate(StreamId stream) const {
+  return trunk_bit_rate(plant_->flows[streams_.flow(stream)].format);
+}
+
+// While one stream is catching up, others must take their turns with it.
+bool Forwarder::is_narrow(PortId port, std::int64_t joining) const {
+  const Downstream& downstream = downstreams_[port];
+  return (!downstream.behind.empty() || backfill::is_narrow(joining, rate_of(port) - downstream.load)) && !SABOTAGED("live-goes-first");
+}
+
+// A big picture may be forwarded by the kernel, which queues nothing.
+void Forwarder::catch_up_if_narrow(LocalTime now, PortId port, StreamId stream, std::uint32_t first) {
+  Downstream& downstream = downstreams_[port];
+  if (abs(now - downstream.joining_since) > backfill::kAtOnce) {
+    downstream.joining_since = now;
+    downstream.joining = 0;
+  }
+  downstream.joining += bit_rate(stream);
+  if (!is_narrow(port, downstream.joining) || plant_->flows[streams_.flow(stream)].format.big()) return;
+  downstream.behind[stream] = {first, now};
+  fanouts_[stream].behind |= port_bit(port);
+  any_behind_ = true;
+}
+
+// A leave or hello that was sent before the neighbour heard of the take must not end its offer. A narrow link
+// cannot afford to doubt for long.
+bool Forwarder::is_on_offer(PortId port, StreamId stream) const {
+  const auto offer = offered_.find({port, stream});
+  const Downstream& downstream = downstreams_[port];
+  return offer != offered_.end() &&
+         (!offer->second.narrow || abs(downstream.drained_at - offer->second.at) < joins_.round_trip_of(port) + backfill::kLongestStep);
+}
+
+// A stream that is catching up plays from about when it was joined. So its frames go in the order that they
+// are due, and a take's flows arrive abreast.
+void Forwarder::enqueue(Downstream& downstream, Request request) const {
+  const auto insert = [&requests = downstream.requests](const Request& each) {
+    requests.insert(std::ranges::upper_bound(requests, each.at, {}, &Request::at), each);
+  };
+  const auto found = downstream.behind.find(request.stream);
+  if (found == downstream.behind.end() || request.whole) return insert(request);
+  const std::uint32_t frame = packets_per_frame(plant_->flows[streams_.flow(request.stream)].format);
+  for (std::uint32_t left = request.range.count; left != 0; left -= request.range.count) {
+    const std::int64_t deep =
+        std::max<std::int64_t>(wrapped_lead(request.range.first, found->second.first), 0);
+    request.at = found->second.since + deep * Nanos{1s} / packets_in(request.stream, 1s);
+    request.range.count = std::min(left, frame);
+    insert(request);
+    request.range.first += request.range.count;
+  }
+}
+
+void Forwarder::queue_live(PortMask ports, const Run& run) {
+  for (; ports != 0; ports &= ports - 1) {
+    Downstream& downstream = downstreams_[std::countr_zero(ports)];
+    defer(downstream, {run.stream, {run.first, run.count}, downstream.drained_at, false});
+  }
+}
+
+// What is still to be sent must not be sent twice, and what was lost is due before all that waits.
+void Forwarder::ask_while_behind(PortId port, Request request) {
+  Downstream& downstream = downstreams_[port];
+  const auto meets = [&](const Request& each) {
+    return each.stream == request.stream &&
+           (each.range.contains(request.range.first) || request.range.contains(each.range.first));
+  };
+  if (request.range.repair) {
+    if (std::ranges::none_of(downstream.requests, meets)) downstream.requests.push_front(request);
+    return;
+  }
+  std::uint32_t& first = downstream.behind[request.stream].first;
+  if (wrapped_lead(first, request.range.first) <= 0) return;
+  request.range.count = request.range.offset(std::exchange(first, request.range.first));
+  downstream.requests.push_front(request);
+}
+
+// By half of the backlog time, even an answer from far upstream has come.
+void Forwarder::end_catching_up(LocalTime now, PortId port) {
+  Downstream& downstream = downstreams_[port];
+  if (!downstream.requests.empty() || !downstream.paced.empty()) return;
+  std::erase_if(downstream.behind, [&](const auto& each) {
+    if (abs(now - each.second.since) < retention_ / 2) return false;
+    fanouts_[each.first].behind &= ~port_bit(port);
+    return true;
+  });
+}
+
+}  // namespace fabric
