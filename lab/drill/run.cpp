@@ -268,7 +268,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill, const std:
   const auto cpus = real ? cpus_for_media(plant) : drill.cpus;
   Judge judge(whole, options);
   RealOptions launching = real.value_or(RealOptions{});
-  launching.has_wan = script.has_wan();
+  launching.wan_links = script.wan_links();
   const auto harness = real ? launch_plant(whole, drill.seed, launching, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge, company);
   if (drill.keeps_editions) harness->keep_editions();

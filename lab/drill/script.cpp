@@ -49,7 +49,7 @@ Script::Script(const Plant& plant, const Drill& drill)
     event.at += dice_.between(0ns, event.spread);
     if (const auto* weather = std::get_if<Weather>(&event.action)) {
       has_weather_ = true;
-      has_wan_ |= std::holds_alternative<Wan>(weather->trouble);
+      if (const auto* wan = std::get_if<Wan>(&weather->trouble)) note_links(*wan);
       std::ranges::copy_if(weather->targets, std::inserter(slow_nodes_, slow_nodes_.end()),
                            [&](ProcessId id) { return plant_.processes[id].role == Role::node; });
     }
@@ -149,6 +149,13 @@ void Script::fire(const Cue& cue, TrueTime due) {
     if (fault->end != TrueTime::max()) fault->end = due + event.duration;
     fault->start = due;
     injuries_->inject(std::move(*fault));
+  }
+}
+
+void Script::note_links(const Wan& wan) {
+  std::set<LinkId>& links = wan_links_ ? *wan_links_ : wan_links_.emplace();
+  for (LinkId id = 0; id < plant_.links.size(); ++id) {
+    if (wan.parts(plant_.links[id].a, plant_.links[id].b)) links.insert(id);
   }
 }
 

@@ -14,7 +14,7 @@ class Script {
   const Editions& editions() const { return editions_; }
 
   Nanos length() const { return length_; }
-  bool has_wan() const { return has_wan_; }
+  const std::optional<std::set<LinkId>>& wan_links() const { return wan_links_; }  // as in RealOptions
   bool has_weather() const { return has_weather_; }
   bool has_cancels() const { return has_cancels_; }
   const std::set<ProcessId>& slow_nodes() const { return slow_nodes_; }
@@ -35,6 +35,7 @@ class Script {
   void send_traffic(std::size_t index);
   void trigger(Event::Anchor anchor, const std::string& id);
   void fire(const Cue& cue, TrueTime due);
+  void note_links(const Wan& wan);
   void note_rate_limits(const Wan& wan, Window window);
   void save_and_send(const Cue& cue, Call call, TrueTime due);
   void send(const Cue& cue, Call call, TrueTime due);
@@ -46,7 +47,7 @@ class Script {
   const Drill& drill_;
   Dice dice_;
   Nanos length_{0};
-  bool has_wan_ = false;
+  std::optional<std::set<LinkId>> wan_links_;
   bool has_weather_ = false;
   bool has_cancels_ = false;
   std::set<ProcessId> slow_nodes_;

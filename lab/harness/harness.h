@@ -124,7 +124,7 @@ struct RealOptions {
   std::uint16_t base_port = 0;  // 0: any that is free
   unsigned readers = 0;         // the judge's threads; 0: by the size of the plant
   Timing timing = Timing::judge;
-  bool has_wan = false;  // among its weather
+  std::optional<std::set<LinkId>> wan_links = {};  // if its weather has a `wan`: those that cross one
 };
 
 inline constexpr std::size_t kWitnessConnections = 128;  // to each replica

@@ -1,5 +1,6 @@
 #include "lab/harness/processes.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/syscall.h>
@@ -64,7 +65,8 @@ void PlantProcesses::launch(const RealOptions& options, std::uint64_t seed) {
   std::vector<std::string> argv{options.fabric, "up", options.plant_file, "--dir", dir_, "--test-signal"};
   argv.insert(argv.end(), {"--base-port", std::to_string(options.base_port), "--seed", std::to_string(seed)});
   if (plant_.region) argv.insert(argv.end(), {"--region", plant_.region->name()});
-  if (options.has_wan) argv.emplace_back("--no-shared-memory");  // which would pass it by
+  if (options.wan_links && !options.wan_links->empty())  // shared memory would pass it by
+    argv.insert(argv.end(), {"--udp-links", fmt::to_string(fmt::join(*options.wan_links, ","))});
   up_ = children_.start(kUp, argv, dir_ / "up.log");
 }
 

@@ -27,7 +27,7 @@ class RealPlant final : public RealTime {
         judge_(judge),
         weather_(plant, seed) {
     judge.trace_to(processes_.dir());
-    if (options.has_wan) wan_.emplace(plant, options.base_port, seed);
+    if (options.wan_links) wan_.emplace(plant, options.base_port, seed);
     processes_.launch(options, seed);
     while (!processes_.found()) {
       if (now() > launched() + kLongestLaunch) throw std::runtime_error("the plant did not start in time");
@@ -203,7 +203,7 @@ class RealPlant final : public RealTime {
 
 std::unique_ptr<Harness> launch_plant(const Plant& plant, std::uint64_t seed, const RealOptions& options,
                                       Judge& judge) {
-  if (options.has_wan) enter_own_network();  // before the harness starts any thread
+  if (options.wan_links) enter_own_network();  // before the harness starts any thread
   RealOptions chosen = options;
   if (chosen.base_port == 0) chosen.base_port = runtime::find_base_port(plant);
   return std::make_unique<RealPlant>(plant, seed, chosen, judge);

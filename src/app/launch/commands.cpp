@@ -47,6 +47,9 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
       ->check(CLI::Range(1, 36'500));
   command.add_flag("--no-shared-memory", options.no_shared_memory, "Use UDP even for links within this host")
       ->envname("FABRIC_NO_SHARED_MEMORY");
+  command.add_option("--udp-links", options.udp_links, "The same for the links with these ids, such as 4,5")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.add_flag("--kernel-forwarding", options.kernel_forwarding,
                    "Let routers that have the privilege leave big pictures to the kernel");
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");

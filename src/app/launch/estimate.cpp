@@ -49,7 +49,7 @@ double plain_rtp_load(const Format& format) {
 // Adds up routes, counting each flow once wherever it passes.
 class Tally {
  public:
-  Tally(const Plant& plant, bool backfill, bool shared_memory)
+  Tally(const Plant& plant, bool backfill, const std::vector<bool>& piped)
       : sum{std::vector<double>(plant.links.size()),
             std::vector(plant.processes.size(),
                         cpu_cost::kPerTick / std::chrono::duration<double>(beat_period(plant)).count()),
@@ -57,7 +57,7 @@ class Tally {
         plant_(plant),
         paths_(plant),
         backfill_(backfill),
-        shared_memory_(shared_memory),
+        piped_(piped),
         kept_per_bit_(bytes_per_bit(backlog_time(plant))),
         past_use_(plant.processes.size()),
         joined_(plant.processes.size() * plant.flows.size() * std::size(kPlanes)) {}
@@ -110,8 +110,7 @@ class Tally {
       sum.link_bits[hop.link] += bits;
       for (const ProcessId end : {at, hop.peer})
         sum.load[end] += cpu_cost::kPerBit * cost_share(plant_.flows[flow].format) * bits;
-      const bool piped = shared_memory_ && !plant_.flows[flow].format.big() &&
-                         runtime::may_be_piped(plant_, plant_.links[hop.link]);
+      const bool piped = piped_[hop.link] && !plant_.flows[flow].format.big();
       const double own_bits = piped ? kPiped * bits : bits;
       if (plant_.processes[at].role == Role::router)
         sum.memory[at] += (keeps(at, flow, plane) ? kKeptByForwarder : kPassing) * kept_per_bit_ * own_bits;
@@ -122,8 +121,8 @@ class Tally {
 
   const Plant& plant_;
   const Paths paths_;
-  bool backfill_;  // which every router keeps
-  bool shared_memory_;
+  bool backfill_;                   // which every router keeps
+  const std::vector<bool>& piped_;  // by link
   double kept_per_bit_;
   std::vector<double> past_use_;  // bytes, by process
   std::vector<bool> joined_;
@@ -132,8 +131,8 @@ class Tally {
 
 // By process, for a salvo that is spread over the destinations and the `unwatched` sources.
 std::vector<double> memory_for_salvo(const Plant& plant, const std::vector<SourceId>& unwatched,
-                                     bool shared_memory) {
-  Tally tally(plant, true, shared_memory);
+                                     const std::vector<bool>& piped) {
+  Tally tally(plant, true, piped);
   const std::vector<DestinationId> destinations = present(plant.destinations);
   const std::size_t routes = unwatched.empty() ? 0 : std::min(kSalvoRoutes, destinations.size());
   for (std::size_t i = 0; i < routes; ++i) {
@@ -156,8 +155,11 @@ bool may_carry_big_pictures(const Plant& plant, ProcessId self) {
          });
 }
 
-Estimate estimate(const Plant& plant, bool shared_memory) {
-  Tally tally(plant, false, shared_memory);
+Estimate estimate(const Plant& plant, bool shared_memory, std::span<const LinkId> udp_links) {
+  std::vector<bool> piped(plant.links.size());
+  for (LinkId id = 0; shared_memory && id < piped.size(); ++id)
+    piped[id] = runtime::may_be_piped(plant, id, udp_links);
+  Tally tally(plant, false, piped);
   for (const Flow& flow : plant.flows) tally.capture(flow);
   std::vector<bool> watched(plant.sources.size());
   for (const Destination& destination : plant.destinations) {
@@ -173,7 +175,7 @@ Estimate estimate(const Plant& plant, bool shared_memory) {
   std::vector<SourceId> unwatched = present(plant.sources);
   std::erase_if(unwatched, [&](SourceId source) { return watched[source]; });
 
-  const std::vector<double> salvo = memory_for_salvo(plant, unwatched, shared_memory);
+  const std::vector<double> salvo = memory_for_salvo(plant, unwatched, piped);
   const bool big = std::ranges::any_of(unwatched, [&](SourceId source) {
     return plant.flows[plant.sources[source].flows.front()].format.big();
   });

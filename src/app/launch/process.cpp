@@ -123,7 +123,8 @@ runtime::LoopOptions loop_options(const ProcessOptions& process, const Credentia
           process.free_cpu,
           !options.no_shared_memory,
           options.kernel_forwarding,
-          read_identity(identity_path(options.dir))};
+          read_identity(identity_path(options.dir)),
+          options.udp_links};
 }
 
 // Gives the calling thread, which is about to move media, its CPU and priority. Others keep out of its way.

@@ -31,7 +31,8 @@ struct PlantOptions {
   // steady host whose routers are short of CPU for big pictures. See journal/kernel-forwarding.md.
   bool kernel_forwarding = false;
 
-  std::string region = {};  // of a file that names some
+  std::string region = {};             // of a file that names some
+  std::vector<LinkId> udp_links = {};  // use UDP even within a host
 };
 
 struct ProcessOptions {

@@ -68,6 +68,7 @@ std::vector<std::string> argv_of(const fs::path& program, const Process& process
   if (options.kernel_forwarding) argv.emplace_back("--kernel-forwarding");
   if (options.test_signal) argv.emplace_back("--test-signal");
   if (options.no_shared_memory) argv.emplace_back("--no-shared-memory");
+  if (!options.udp_links.empty()) add("--udp-links", fmt::join(options.udp_links, ","));
   if (options.json) argv.emplace_back("--json");
   return argv;
 }
@@ -109,7 +110,7 @@ class Supervisor {
     note.write();
     if (!spans_hosts_) fs::remove(restart_path(options_.dir));  // no lookout would keep it true
     if (options_.new_plant) note_not_new(options_.dir);
-    estimate_ = estimate(*plant_, !options_.no_shared_memory);
+    estimate_ = estimate(*plant_, !options_.no_shared_memory, options_.udp_links);
     check_buffers();
     // Other regions may share the host, and would choose the same CPUs.
     if (!plant_->region) cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
@@ -353,7 +354,7 @@ class Supervisor {
     const auto before = std::exchange(plant_, std::move(next));
     const Delta processes = delta(before->processes, plant_->processes);
     layout_ = runtime::PortLayout(*plant_, options_.base_port);
-    estimate_ = estimate(*plant_, !options_.no_shared_memory);
+    estimate_ = estimate(*plant_, !options_.no_shared_memory, options_.udp_links);
     for (const ProcessId id : processes.removed) {
       const std::string& name = before->processes[id].name;
       // A replica stays for as long as the others need its vote.

@@ -124,9 +124,11 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
   if (pipes_) pipes_->take_edition(plant, self, layout);
 }
 
-int Links::use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell) {
+int Links::use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell,
+                     std::vector<LinkId> but) {
   pipes_.emplace(
-      bell, [this](PortId port, TrueTime came, const PipeReader::Batch& batch) { admit(port, came, batch); });
+      bell, [this](PortId port, TrueTime came, const PipeReader::Batch& batch) { admit(port, came, batch); },
+      std::move(but));
   pipes_->take_edition(plant, self, layout);
   return pipes_->descriptor();
 }

@@ -45,7 +45,8 @@ class Links {
 
   // From then on, links within the host go by shared memory. `bell` is an eventfd that ends the sleep.
   // Returns a descriptor that is readable when it is time to meet_neighbours().
-  int use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell);
+  int use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell,
+                std::vector<LinkId> but);
   void open_pipes(bool open);
   void meet_neighbours();
   bool may_sleep(TrueTime until) { return !pipes_ || pipes_->may_sleep(until, listening_); }

@@ -59,7 +59,8 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
     kernel_.emplace(self, *this, links_, faults_).take_edition(plant);
   sleeper_.watch(mailbox_.bell(), Sleeper::bell);
   if (options.shared_memory)
-    sleeper_.watch(links_.use_pipes(plant, self, layout_, mailbox_.bell()), Sleeper::neighbours);
+    sleeper_.watch(links_.use_pipes(plant, self, layout_, mailbox_.bell(), options.udp_links),
+                   Sleeper::neighbours);
   if (rehearsing_) shards_.open();  // those that the running node has
   watch_sockets();
 }

@@ -40,6 +40,7 @@ struct LoopOptions {
   bool shared_memory = false;                     // for links within the host
   bool kernel_forwarding = false;                 // for a router's big flows, where the host allows it
   std::optional<pb::HostIdentity> identity = {};  // of a host that dials
+  std::vector<LinkId> udp_links = {};             // which use no shared memory
 };
 
 // The machine's thread sleeps in one call, on the urgent sockets and the mailbox. Everything else is

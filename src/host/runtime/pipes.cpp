@@ -25,16 +25,19 @@ std::string time_namespace() {
 
 }  // namespace
 
-bool may_be_piped(const Plant& plant, const Link& link) {
+bool may_be_piped(const Plant& plant, LinkId id, std::span<const LinkId> udp_links) {
+  const Link& link = plant.links[id];
+  if (std::ranges::find(udp_links, id) != udp_links.end()) return false;
   if (link.removed || is_tie_line(plant, link)) return false;  // a pipe is named by ids
   const Process& a = plant.processes[link.a];
   const Process& b = plant.processes[link.b];
   return a.host == b.host && interface_on(a, link).address == interface_on(b, link).address;
 }
 
-Pipes::Pipes(int bell, Take take)
+Pipes::Pipes(int bell, Take take, std::vector<LinkId> udp_links)
     : bell_(bell),
       take_(std::move(take)),
+      udp_links_(std::move(udp_links)),
       events_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot open an epoll set")),
       doorbell_file_(make_unnamed_memory("fabric-doorbell", sizeof(Doorbell))),
       doorbell_memory_(map_unnamed_memory(doorbell_file_.get(), sizeof(Doorbell))),
@@ -56,7 +59,7 @@ void Pipes::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
     const Link& link = plant.links[port.link];
     End& end = ends_[id];
     links_ += link.removed ? 0 : 1;
-    if (!may_be_piped(plant, link)) {
+    if (!may_be_piped(plant, port.link, udp_links_)) {
       end.out.reset();  // a removed link empties by UDP
       end.peer_name.clear();
       continue;

@@ -14,14 +14,15 @@
 
 namespace fabric::runtime {
 
-bool may_be_piped(const Plant& plant, const Link& link);  // as far as the plant file tells
+// As far as the plant file tells.
+bool may_be_piped(const Plant& plant, LinkId id, std::span<const LinkId> udp_links);
 
 class Pipes {
  public:
   using Take = std::function<void(PortId port, TrueTime came, const PipeReader::Batch& batch)>;
 
   // `bell` is an eventfd that ends this process's sleep.
-  Pipes(int bell, Take take);
+  Pipes(int bell, Take take, std::vector<LinkId> udp_links = {});
 
   void take_edition(const Plant& plant, ProcessId self, const PortLayout& layout);
 
@@ -77,6 +78,7 @@ class Pipes {
 
   int bell_;
   Take take_;
+  std::vector<LinkId> udp_links_;
   Descriptor events_;
   Descriptor doorbell_file_;
   std::shared_ptr<Mapping> doorbell_memory_;
