@@ -27,6 +27,7 @@ class RunPacker {
     copy_short(next_ - size, {run.data, size});
   }
 
+  bool is_open() const { return next_ != nullptr; }  // something waits in it
   void flush();
   void flush(const wire::Cue& cue);  // on the last datagram, which is sent even with no run to carry
 

@@ -53,7 +53,8 @@ class Station : public Machine {
     if (!is_kin(port)) [[unlikely]] {
       return await_kin(now, port, datagrams);
     }
-    if (trunks_.ties().has(port)) [[unlikely]]
+    const bool tied = trunks_.ties().has(port);  // and so takes no pages, whose labels are not translated
+    if (tied) [[unlikely]]
       trunks_.ties().relabel(port, datagrams);
     link_states_.heard(now, port);
     TrafficMeter::Tally& tally = meter_.tally(port);
@@ -81,15 +82,18 @@ class Station : public Machine {
       live = wire::is_live(kind);
       const Run* const start = end;
       const bool good = live || kind == wire::TrunkKind::backlog
-                            ? wire::read_runs(body, streams_.count(), end)
+                            ? (!tied && wire::is_page(body) ? wire::read_page(body, streams_.count(), end)
+                                                            : wire::read_runs(body, streams_.count(), end))
                             : kind == wire::TrunkKind::control && on_trunk_control(now, port, body);
       const bool big = end != start && start->big;
       tally.live_datagrams += live && !big ? 1 : 0;
       for (const Run* run = start; live && big && run != end; ++run) tally.big.note_run(*run);
       for (const Run* run = start; run != end; ++run) prefetch_for(run->stream);
       // Each label says where the next is, so without this the walk would wait for every one.
-      prefetch(body.data() + 2 * (body.size() + wire::kKindBytes) - wire::kKindBytes,
-               end - start > 1 ? body.size() : 1);
+      if (const std::size_t next = body.data() - datagrams.bytes.data() + 2 * longest - wire::kKindBytes;
+          next < datagrams.bytes.size())
+        prefetch(&datagrams.bytes[next],
+                 end - start > 1 ? std::min(longest, datagrams.bytes.size() - next) : 1);
       if (!good) ++datagrams_malformed_;
     });
     hand_over();

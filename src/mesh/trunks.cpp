@@ -8,6 +8,7 @@ TrunkQueue::TrunkQueue(Io& io, BigRuns& big, const BigRuns::Way& way)
     : packer_(way.datagram_bytes, way.kind,
               [&io, port = way.port, lane = way.kind == wire::TrunkKind::live ? Lane::live : Lane::urgent](
                   Datagrams batch) { io.send_trunk(port, lane, batch); }),
+      pages_(io, way.port, way.kind),
       big_(&big),
       way_(way) {}
 
@@ -61,14 +62,14 @@ void Trunks::send_spans(PortId port) {
   if (message.spans_size() > 0) send(port, Lane::live, message);
 }
 
-void Trunks::flush_live(PortId port, wire::Cue cue) { live_[port].packer_.flush(cue); }
+void Trunks::flush_live(PortId port, wire::Cue cue) { live_[port].flush(cue); }
 
 void Trunks::flush_live() {
-  for (TrunkQueue& queue : live_) queue.packer_.flush();
+  for (TrunkQueue& queue : live_) queue.flush();
 }
 
 void Trunks::flush_backlog() {
-  for (TrunkQueue& queue : backlog_) queue.packer_.flush();
+  for (TrunkQueue& queue : backlog_) queue.flush();
 }
 
 void Trunks::count(const CounterSink& sink) const {

@@ -5,6 +5,7 @@
 #include "base/wire/trunk.pb.h"
 #include "mesh/big_runs.h"
 #include "mesh/kinship.h"
+#include "mesh/page_packer.h"
 #include "mesh/run_packer.h"
 #include "mesh/spans.h"
 #include "mesh/streams.h"
@@ -24,22 +25,31 @@ class TrunkQueue {
       if (way_.kind == wire::TrunkKind::live) spans_.add(run.stream, {run.first, run.end(), run.count});
       return big_->add(way_, run);
     }
-    packer_.add(run);
+    // Only one of the two is open at a time, which keeps the runs in order.
+    if (packer_.is_open() || !(pages_.is_open() || pages_.open())) return packer_.add(run);
+    if (const std::size_t taken = pages_.add(run); taken < run.count) [[unlikely]]
+      packer_.add(run.part(taken, run.count - taken));
   }
 
   // By the kernel.
   void note_sent(std::uint64_t bytes) { bytes_ += bytes; }
   void note_sent(StreamId stream, const PacketSpan& span) { spans_.add(stream, span); }
 
-  std::uint64_t bytes() const { return bytes_; }                   // ever queued
-  std::uint64_t big_bytes() const { return big_bytes_; }           // of those
-  std::uint32_t datagrams() const { return packer_.datagrams(); }  // in which all but big runs have left
+  std::uint64_t bytes() const { return bytes_; }          // ever queued
+  std::uint64_t big_bytes() const { return big_bytes_; }  // of those
+
+  // In which all but big runs have left.
+  std::uint32_t datagrams() const { return packer_.datagrams() + pages_.datagrams(); }
 
  private:
   friend class Trunks;
 
+  void flush() { pages_.is_open() ? pages_.flush() : packer_.flush(); }
+  void flush(const wire::Cue& cue) { pages_.is_open() ? pages_.flush(cue) : packer_.flush(cue); }
+
   std::uint64_t bytes_ = 0;
   RunPacker packer_;
+  PagePacker pages_;
   std::uint64_t big_bytes_ = 0;
   BigRuns* big_;
   BigRuns::Way way_;

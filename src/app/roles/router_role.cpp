@@ -9,6 +9,10 @@ namespace {
 // More than this between two ticks is a stall's burst, or a torrent that no cache would hold.
 constexpr std::size_t kMostQueuedBytes = 1 << 20;
 
+// A page's content is still in the cache of the CPU that wrote it.
+constexpr std::ptrdiff_t kContentLead = 4;  // runs
+constexpr std::size_t kLongestPrefetch = 1024;
+
 }  // namespace
 
 RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now)
@@ -48,6 +52,8 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
     const bool drops = live && !copy && !runs.empty() && strain() >= Strain::saturated &&
                        is_past_use(now, runs.front()) && !SABOTAGED("late-media-forwarded");
     for (Run& run : runs) {
+      if (const Run* ahead = &run + std::min(kContentLead, &runs.back() - &run); !ahead->big)
+        prefetch(ahead->data, std::min(ahead->size(), kLongestPrefetch));
       if (!gate.open()) {
         gate.pass(run.stamp);
         wire::restamp_in_place(run);

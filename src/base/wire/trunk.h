@@ -152,35 +152,40 @@ inline bool is_big(Bytes datagram) {
          (get32(&datagram[kKindBytes]) & kBigBit) != 0;
 }
 
-// The most runs that this many bytes of datagrams can hold.
-constexpr std::size_t most_runs(std::size_t bytes) { return bytes / (kRunLabelBytes + 1); }
+// Room for the runs that this many bytes of datagrams can hold, and for a bad one after them.
+constexpr std::size_t most_runs(std::size_t bytes) { return bytes / (kRunLabelBytes + 1) + 1; }
+
+// Reads all of a run but its place, from at least kRunLabelBytes. Returns the label's size, or 0 if it is
+// bad.
+[[gnu::always_inline]] inline std::size_t read_label(Bytes from, std::size_t stream_count, Run& run) {
+  const std::uint32_t word = get32(from.data());
+  const bool tagged = from[8] == 0;
+  const std::size_t label = kRunLabelBytes + (tagged ? kTagBytes : 0);
+  const std::uint8_t count = from[tagged ? 9 : 8];
+  const StreamTag tag = tagged ? get32(&from[10]) : kUntagged;
+  if (word >> kStreamShift >= stream_count || word % kBigBit * count == 0 || label > from.size() ||
+      (tagged && tag == kUntagged))
+    return 0;
+  // Field by field: GCC builds a whole Run on the stack, and then waits for those stores to copy it.
+  run.stream = word >> kStreamShift;
+  run.first = get32(&from[4]);
+  run.packet_bytes = word % kBigBit;
+  run.datagram_bytes = 0;
+  run.big = (word & kBigBit) != 0;
+  run.count = count;
+  std::memcpy(run.stamp.data(), &from[label - sizeof(RunStamp)], sizeof(RunStamp));
+  run.tag = tag;
+  return label;
+}
 
 // Writes the runs of a media datagram's body at `out`, and moves that on. False if it stopped at a bad label.
 inline bool read_runs(Bytes body, std::size_t stream_count, Run*& out) {
   Run* const start = out;
-  for (Bytes rest = body; rest.size() > kRunLabelBytes;) {
-    const std::uint32_t word = get32(rest.data());
-    if (word == 0) break;
-    const bool tagged = rest[8] == 0;
-    const std::size_t label = kRunLabelBytes + (tagged ? kTagBytes : 0);
-    const std::uint8_t count = rest[tagged ? 9 : 8];
-    const StreamTag tag = tagged ? get32(&rest[10]) : kUntagged;
-    const std::size_t size = word % kBigBit * count;
-    if (word >> kStreamShift >= stream_count || size == 0 || label + size > rest.size() ||
-        (tagged && tag == kUntagged))
-      return false;
-    // Field by field: GCC builds a whole Run on the stack, and then waits for those stores to copy it.
-    Run& run = *out++;
-    run.data = &rest[label];
-    run.stream = word >> kStreamShift;
-    run.first = get32(&rest[4]);
-    run.packet_bytes = word % kBigBit;
-    run.datagram_bytes = 0;
-    run.big = (word & kBigBit) != 0;
-    run.count = count;
-    std::memcpy(run.stamp.data(), &rest[label - sizeof(RunStamp)], sizeof(RunStamp));
-    run.tag = tag;
-    rest = rest.subspan(label + size);
+  for (Bytes rest = body; rest.size() > kRunLabelBytes && get32(rest.data()) != 0; ++out) {
+    const std::size_t label = read_label(rest, stream_count, *out);
+    if (label == 0 || label + out->size() > rest.size()) return false;
+    out->data = &rest[label];
+    rest = rest.subspan(label + out->size());
   }
   if (out == start + 1 && kKindBytes + body.size() < 1 << 15)
     start->datagram_bytes = kKindBytes + body.size();

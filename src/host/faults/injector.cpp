@@ -100,6 +100,8 @@ void FaultInjector::refresh(TrueTime now) {
   for (PortId port = 0; port < inlets_.size(); ++port) {
     const Port& end = plant_->processes[self_].ports[port];
     inlets_[port].way = ways_[way_from(end.peer, end.link)];
+    const Way& out = ways_[way_from(self_, end.link)];
+    inlets_[port].harms_outward = out.impairment.loss > 0 || out.impairment.reorder > 0 || out.queue;
     inlets_[port].ptp_aware = links_[end.link].ptp_aware;
     inlets_[port].spared =
         inlets_[port].way.impairment == Impairment{} && std::ranges::none_of(faults_, [&](const Held& held) {
@@ -112,6 +114,11 @@ void FaultInjector::refresh(TrueTime now) {
 bool FaultInjector::spares(PortId port, TrueTime now) {
   if (now >= ways_until_) refresh(now);
   return inlets_[port].spared;
+}
+
+bool FaultInjector::harms_datagrams_to(PortId port, TrueTime now) {
+  if (now >= ways_until_) refresh(now);
+  return inlets_[port].harms_outward;
 }
 
 // Both lanes share one queue.

@@ -54,6 +54,9 @@ class FaultInjector {
   // Whether what comes by that port is unharmed, and no fault that is held will harm it.
   bool spares(PortId port, TrueTime now);
 
+  // Whether the neighbour will lose, reorder or queue what is sent by that port.
+  bool harms_datagrams_to(PortId port, TrueTime now);
+
   // Starts and ends this process's clock and essence faults. Call it at each wake-up, before reading the
   // oscillator; it is cheap until next_change().
   void act_out(TrueTime now, Oscillator& oscillator, Machine& machine);
@@ -77,6 +80,7 @@ class FaultInjector {
     Way way;
     bool ptp_aware = false;
     bool spared = false;
+    bool harms_outward = false;
     std::array<TrueTime, 3> last{};  // by traffic
   };
   struct Hop {  // of a control path toward this process

@@ -137,6 +137,13 @@ void Links::open_pipes(bool open) {
   if (pipes_) pipes_->set_open(open);
 }
 
+// Should the pipe close while its room fills, the datagram goes by loopback, which takes one of any size. A
+// link that is made to lose datagrams keeps to its MTU, so that it loses as a cable would.
+TrunkRoom Links::lend_room(PortId port, Lane lane) {
+  if (!pipes_ || tunnel(port) != nullptr || faults_.harms_datagrams_to(port, true_now())) return {};
+  return pipes_->lend(port, lane == Lane::live ? Traffic::live : Traffic::urgent);
+}
+
 void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   const Traffic traffic = lane == Lane::live ? Traffic::live : Traffic::urgent;
   if (security::Tunnel* through = tunnel(port)) {

@@ -51,6 +51,7 @@ class Links {
   void meet_neighbours();
   bool may_sleep(TrueTime until) { return !pipes_ || pipes_->may_sleep(until, listening_); }
 
+  TrunkRoom lend_room(PortId port, Lane lane);
   void send_trunk(PortId port, Lane lane, Datagrams datagrams);
   void send_clock(PortId port, Bytes message, std::uint32_t token);
 

@@ -246,6 +246,10 @@ bool Loop::sleep(Sleep& plan) {
   return !plan.hears_links || (causes & Sleeper::sockets) != 0;
 }
 
+TrunkRoom Loop::lend_room(PortId port, Lane lane) {
+  return tenure::on_air() ? links_.lend_room(port, lane) : TrunkRoom{};
+}
+
 void Loop::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   if (tenure::on_air()) links_.send_trunk(port, lane, datagrams);
 }

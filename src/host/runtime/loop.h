@@ -45,7 +45,7 @@ struct LoopOptions {
 
 // The machine's thread sleeps in one call, on the urgent sockets and the mailbox. Everything else is
 // collected at each wake-up. The machine must be destroyed after `run` returns and before the loop is.
-class Loop final : public Io {
+class Loop final : public Io, public TrunkRooms {
  public:
   // Opens the process's ports, but for HTTP. Throws if one cannot be had.
   Loop(const Plant& plant, ProcessId self, const LoopOptions& options);
@@ -72,6 +72,7 @@ class Loop final : public Io {
   FaultInjector& faults() { return faults_; }
   Lines& lines() { return links_.lines(); }
 
+  TrunkRoom lend_room(PortId port, Lane lane) override;
   void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
   void send_big(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams) override {
     shards_.send(port, lane, stream, datagrams);

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
 
@@ -81,14 +82,14 @@ bool PipeWriter::is_free(std::size_t chunk) const {
 }
 
 // The lowest room is used first, since it is the likeliest to be in a cache, and so that the rest falls idle.
-bool PipeWriter::make_room(Traffic traffic, std::size_t size) {
-  Cursor& cursor = cursors_[traffic == Traffic::live ? 0 : 1];
-  const std::size_t other = cursors_[traffic == Traffic::live ? 1 : 0].chunk;
+bool PipeWriter::make_room(Cursor& cursor, Traffic traffic, std::size_t size) {
   if (cursor.used + size <= pipe::kChunkBytes &&
       (cursor.used < pipe::kWorthRewinding || !is_free(cursor.chunk)))
     return true;
   for (std::size_t chunk = 0; chunk < pipe::share_of(traffic, pipe::kChunks); ++chunk) {
-    if (chunk == other || !is_free(chunk)) continue;
+    if (!is_free(chunk) ||
+        (chunk != cursor.chunk && std::ranges::count(cursors_, chunk, &Cursor::chunk) != 0))
+      continue;
     cursor = {chunk};
     reach_ = std::max(reach_, chunk + 1);
     return true;
@@ -96,16 +97,27 @@ bool PipeWriter::make_room(Traffic traffic, std::size_t size) {
   return false;
 }
 
+std::uint8_t* PipeWriter::place_of(const Cursor& cursor) const {
+  return header_->chunk(cursor.chunk) + cursor.used;
+}
+
+TrunkRoom PipeWriter::lend(Traffic traffic) {
+  Cursor& cursor = cursor_for(traffic, true);
+  if (!make_room(cursor, traffic, TrunkRooms::kLeastBytes)) return {};
+  return {{place_of(cursor), std::min(pipe::kChunkBytes - cursor.used, kMaxBatchBytes)}, memory_};
+}
+
 bool PipeWriter::write(Traffic traffic, Datagrams datagrams, Nanos stamp) {
   const std::size_t size = datagrams.bytes.size();
   const std::size_t entries = pipe::share_of(traffic, pipe::kEntries);
   if (written_ - read_ >= entries) read_ = header_->read.load(std::memory_order_acquire);
-  if (written_ - read_ >= entries || size > UINT16_MAX || !make_room(traffic, size)) {
+  const bool in_place = datagrams.bytes.data() == place_of(cursor_for(traffic, true));
+  Cursor& cursor = cursor_for(traffic, in_place);
+  if (written_ - read_ >= entries || size > UINT16_MAX || !(in_place || make_room(cursor, traffic, size))) {
     header_->overflows.fetch_add(1, std::memory_order_relaxed);
     return false;
   }
-  Cursor& cursor = cursors_[traffic == Traffic::live ? 0 : 1];
-  std::memcpy(header_->chunk(cursor.chunk) + cursor.used, datagrams.bytes.data(), size);
+  if (!in_place) std::memcpy(place_of(cursor), datagrams.bytes.data(), size);
   ++filled_[cursor.chunk];
   pipe::Entry& entry = header_->entries[written_ % pipe::kEntries];
   entry.traffic = traffic;
@@ -125,7 +137,7 @@ void PipeWriter::tend() {
   while (touched_ > reach_ && is_free(touched_ - 1)) --touched_;
   if (touched_ < touched)
     madvise(header_->chunk(touched_), (touched - touched_) * pipe::kChunkBytes, MADV_REMOVE);
-  reach_ = std::max(cursors_[0].chunk, cursors_[1].chunk) + 1;
+  reach_ = std::ranges::max(cursors_, {}, &Cursor::chunk).chunk + 1;
 }
 
 PipeReader::PipeReader(int file)

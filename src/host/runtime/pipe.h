@@ -1,6 +1,6 @@
 // One direction of a link between two processes of a host, in shared memory (journal/pipes.md).
 //
-// The writer copies each batch into a chunk, and lists it in a ring. The reader uses it where it lies, and
+// The writer puts each batch in a chunk, and lists it in a ring. The reader uses it where it lies, and
 // counts it off when its last hold goes. Neither ever waits for the other, so either may stop or die at any
 // instruction.
 #pragma once
@@ -9,7 +9,7 @@
 #include <memory>
 #include <optional>
 
-#include "base/io/io.h"
+#include "base/io/trunk_rooms.h"
 #include "host/faults/injector.h"
 #include "host/runtime/mapping.h"
 
@@ -34,6 +34,9 @@ class PipeWriter {
  public:
   explicit PipeWriter(int file);
 
+  // Where the next batch of that traffic would need no copying. Empty if there is no room.
+  TrunkRoom lend(Traffic traffic);
+
   // False if there is no room. `stamp` is by the host's monotonic clock.
   bool write(Traffic traffic, Datagrams datagrams, Nanos stamp);
 
@@ -47,16 +50,21 @@ class PipeWriter {
   };
 
   bool is_free(std::size_t chunk) const;
-  bool make_room(Traffic traffic, std::size_t size);
+  Cursor& cursor_for(Traffic traffic, bool lent) {
+    return cursors_[(traffic == Traffic::live ? 0 : 1) + (lent ? 2 : 0)];
+  }
+  std::uint8_t* place_of(const Cursor& cursor) const;
+  bool make_room(Cursor& cursor, Traffic traffic, std::size_t size);
 
   std::shared_ptr<Mapping> memory_;
   pipe::Header* header_;
   std::uint32_t written_ = 0;
   std::uint32_t read_ = 0;  // when it last looked
-  std::array<Cursor, 2> cursors_{
-      {{0}, {1}}};         // for live media, and for the rest, which routers keep for longer
-  std::size_t reach_ = 2;  // chunks that have been used lately
-  std::size_t touched_ = 2;
+  // For live media, and for the rest, which routers keep for longer. A room that is lent has its own, since
+  // other batches are written while it fills.
+  std::array<Cursor, 4> cursors_{{{0}, {1}, {2}, {3}}};
+  std::size_t reach_ = cursors_.size();  // chunks that have been used lately
+  std::size_t touched_ = reach_;
   int tendings_ = 0;
   std::array<std::uint32_t, pipe::kChunks> filled_{};  // batches ever, by chunk
 };

@@ -87,6 +87,11 @@ bool Pipes::send(PortId port, Traffic traffic, Datagrams datagrams) {
   return true;
 }
 
+TrunkRoom Pipes::lend(PortId port, Traffic traffic) {
+  const End& end = ends_[port];
+  return end.out && end.out->doorbell->is_open() ? end.out->writer.lend(traffic) : TrunkRoom{};
+}
+
 void Pipes::receive() {
   for (std::uint64_t ports = doorbell_.answer(); ports != 0; ports &= ports - 1)
     receive(std::countr_zero(ports), TrueTime::max());

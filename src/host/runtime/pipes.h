@@ -29,6 +29,8 @@ class Pipes {
   // False if the link must use its socket.
   bool send(PortId port, Traffic traffic, Datagrams datagrams);
 
+  TrunkRoom lend(PortId port, Traffic traffic);  // none if the link must use its socket
+
   void receive();
   void receive(PortId port, TrueTime by);  // what must go before a datagram that came then
 

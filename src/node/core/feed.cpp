@@ -87,6 +87,7 @@ void Feed::prefetch_store(const wire::Run& run) const {
   const PacketNumber first = number_of(run.first);
   if (first + run.count <= latest_.end) return;
   const std::size_t at = offset_of(first);
+  prefetch(run.data, std::min(run.size(), kLongestPrefetch));
   prefetch<true>(ring_.get() + at, std::min({run.size(), ring_bytes() - at, kLongestPrefetch}));
   if (stamp_of(run).claim() != latest_.stamp.claim())
     prefetch<true>(earlier_.data(), std::min(earlier_.size() * sizeof(Stretch), kLongestPrefetch));
