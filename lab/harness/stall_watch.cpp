@@ -7,6 +7,7 @@
 #include <array>
 #include <fstream>
 #include <map>
+#include <set>
 
 #include "host/runtime/pin.h"
 #include "host/runtime/priority.h"
@@ -154,7 +155,8 @@ void StallWatch::read_queues(const std::stop_token& stop) {
 
 std::vector<pid_t> StallWatch::followed() {
   const std::lock_guard held(mutex_);
-  return processes_;
+  const std::set<pid_t> distinct(processes_.begin(), processes_.end());  // the cards of a chassis share one
+  return {distinct.begin(), distinct.end()};
 }
 
 std::vector<Window> StallWatch::finish() {

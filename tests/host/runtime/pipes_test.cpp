@@ -72,6 +72,24 @@ TEST_F(Pipe, AReaderThatKeepsAllThatItMayNeverStopsTheWriter) {
   EXPECT_LT(status.st_blocks * 512, 3 * pipe::kChunkBytes);
 }
 
+TEST_F(Pipe, ARoomIsReadWhereItWasFilledWhateverIsWrittenMeanwhile) {
+  std::deque<std::pair<std::string, PipeReader::Batch>> held;
+  for (int number = 0; number < 2000; ++number) {
+    const TrunkRoom room = writer.lend(Traffic::live);
+    ASSERT_GE(room.bytes.size(), TrunkRooms::kLeastBytes);
+    const std::string text(1 + number * 7919 % room.bytes.size(), static_cast<char>(number));
+    std::ranges::copy(text, room.bytes.begin());
+    ASSERT_TRUE(write(std::string(50'000, 'x')));
+    ASSERT_TRUE(writer.write(Traffic::live, {room.bytes.first(text.size())}, 1ns));
+    ASSERT_EQ(read().bytes.size(), 50'000);
+    held.emplace_back(text, read());
+    room.bytes.front() = held.back().first.front() = '!';
+    if (held.size() < 20) continue;
+    ASSERT_TRUE(text_in(held.front().second) == held.front().first) << number;
+    held.pop_front();
+  }
+}
+
 TEST_F(Pipe, MemoryThatCouldShrinkOrHasAnotherSizeIsRefused) {
   const Descriptor unsealed(memfd_create("test", MFD_ALLOW_SEALING));
   ASSERT_EQ(ftruncate(unsealed.get(), pipe::kBytes), 0);
@@ -157,6 +175,36 @@ TEST_F(PipedRouters, ClockStampsLieTheLinksDelayApart) {
   EXPECT_GE(arrival.time, departure.time + 10ms);
   EXPECT_LE(arrival.time, after + 10ms);
   EXPECT_EQ(a->counter("socket_sends"), 0);
+}
+
+TEST_F(PipedRouters, ARoomThatFillsAsItsPipeClosesGoesWholeByTheSocket) {
+  TrunkRoom room;
+  a->run([&] { room = a->loop.lend_room(0, Lane::live); });
+  b.reset();
+  options.shared_memory = false;
+  b.emplace(plant, "b", options);
+  EXPECT_TRUE(has_pipes(*a, 0));
+  std::ranges::fill(room.bytes, 'x');
+  a->run([&] { a->loop.send_trunk(0, Lane::live, {room.bytes, room.bytes.size()}); });
+  EXPECT_TRUE(b->next().bytes == std::string(kMaxBatchBytes, 'x'));
+}
+
+TEST_F(PipedRouters, ALinkThatIsMadeToLoseKeepsToItsMtu) {
+  const auto faults =
+      parse_faults(plant, R"({"kind": "link_impair", "target": "b", "loss": 0.1})", true_now());
+  a->run([&] {
+    EXPECT_FALSE(a->loop.lend_room(0, Lane::live).bytes.empty());
+    a->loop.faults().add(faults.front());
+    EXPECT_TRUE(a->loop.lend_room(0, Lane::live).bytes.empty());
+  });
+}
+
+TEST_F(PipedRouters, ALinkThatIsNamedForUdpHasNoPipeAndTheOtherHas) {
+  b.reset();
+  options.udp_links = {plant.processes[plant.process_ids.at("b")].ports[0].link};
+  b.emplace(plant, "b", options);
+  EXPECT_TRUE(has_pipes(*a, 1) && has_pipes(*b, 1));
+  EXPECT_FALSE(pass("by the socket"));
 }
 
 TEST_F(PipedRouters, ACutLinkDeliversNothing) {
