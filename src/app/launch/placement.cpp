@@ -88,7 +88,7 @@ std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std
 // Fewer lanes share more wake-ups, and more leave room for a salvo. Two can stand in for each other.
 std::vector<std::size_t> lanes_for(const Plant& plant, const Estimate& estimate,
                                    std::span<const ProcessId> cards, std::size_t cpus) {
-  const double kLaneLoad = getenv("X_LOAD") ? atof(getenv("X_LOAD")) : 0.3;
+  constexpr double kLaneLoad = 0.3;
   const double load = media_load(plant, estimate, cards);
   const auto wanted = std::max<std::size_t>(2, std::ceil(load / kLaneLoad));
   std::vector<int> lanes(std::min({wanted, cpus, cards.size()}));

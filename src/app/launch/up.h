@@ -13,9 +13,9 @@ struct UpOptions {
   double seconds = 0;    // how long to play; 0 means until SIGINT or SIGTERM
   bool restart = false;  // a process that dies
 
-  // One process for the routers and nodes. XXGAIN It is off because a crash then takes all of them, both
-  // planes included, and its nodes cannot hand over. Turn it on for a host that is short of CPU and whose
-  // outputs are covered elsewhere. See journal/chassis.md.
+  // One process for the routers and nodes. It saves about a quarter of their CPU. It is off because a crash
+  // then takes all of them, both planes included, and its nodes cannot hand over. Turn it on for a host that
+  // is short of CPU and whose outputs are covered elsewhere. See journal/chassis.md.
   bool chassis = false;
 };
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "host/runtime/occupancy.h"
 #include "host/runtime/timing.h"
 #include "host/runtime/true_clock.h"
 
@@ -58,13 +59,24 @@ void Chassis::run(std::size_t number, int descriptor, const Turn& turn) {
   std::future<void> ended = card.ended.get_future();
   watch_edges(card.lane->events.get(), descriptor, &card);
   card.turn = &turn;
-  card.stirred = true;
+  card.stirred = card.running = true;
   *card.due = true_now();
   card.taken = false;
   eventfd_write(card.lane->bell.get(), 1);
   ended.wait();
+  card.running = false;
   epoll_ctl(card.lane->events.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   ended.get();
+}
+
+// To read that clock visits every thread, which is too slow for each card to do.
+Nanos Chassis::cpu_time(std::size_t card) {
+  if (std::none_of(cards_.begin(), cards_.begin() + card,
+                   [](const Card& each) { return each.running.load(); })) {
+    const Nanos used = process_cpu_time();
+    cards_[card].cpu_time += std::max(used - cpu_time_charged_.exchange(used), 0ns);
+  }
+  return cards_[card].cpu_time;
 }
 
 // Of those that nobody has taken.

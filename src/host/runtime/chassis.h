@@ -39,7 +39,9 @@ class Chassis {
   // Has the card's turns taken, and returns once it rests for good. Throws what a turn throws.
   void run(std::size_t card, int descriptor, const Turn& turn);
 
-  std::uint64_t turns_by_others(std::size_t card) const { return cards_[card].turns_by_others; }  // in a turn
+  // The rest are for a card's turn. The first card that runs is charged all of the process's CPU time.
+  Nanos cpu_time(std::size_t card);
+  std::uint64_t turns_by_others(std::size_t card) const { return cards_[card].turns_by_others; }
 
  private:
   struct Lane;
@@ -52,6 +54,8 @@ class Chassis {
     Lane* lane = nullptr;
     const Turn* turn = nullptr;
     std::uint64_t turns_by_others = 0;
+    Nanos cpu_time{0};
+    std::atomic<bool> running = false;
     std::promise<void> ended;
   };
 
@@ -73,6 +77,7 @@ class Chassis {
 
   std::deque<Card> cards_;
   std::deque<Lane> lanes_;
+  std::atomic<Nanos> cpu_time_charged_{0ns};
 };
 
 }  // namespace fabric::runtime

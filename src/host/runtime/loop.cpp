@@ -144,9 +144,7 @@ void Loop::reopen_sockets(std::optional<Plane> plane) {
 void Loop::post_load(TrueTime now) {
   cpu_set_t cpus{};
   pin_ ? void(cpus = pin_->anywhere()) : void(sched_getaffinity(0, sizeof cpus, &cpus));
-  timespec used{};
-  if (!time_in_turns_) clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  occupancy_.review(now, time_in_turns_.value_or(to_nanos(used)), cpus);
+  occupancy_.review(now, chassis_ != nullptr ? chassis_->cpu_time(card_) : process_cpu_time(), cpus);
   if (kernel_) kernel_->review_load(now, cpus, occupancy_.share());
 }
 
@@ -172,16 +170,14 @@ void Loop::run(Machine& machine, const std::optional<Pin>& pin) {
 
 void Loop::run(Machine& machine, Chassis& chassis, std::size_t card,
                const std::function<void()>& before_each_turn) {
-  time_in_turns_ = 0ns;
+  chassis_ = &chassis;
+  card_ = card;
   Sleep plan;
   chassis.run(card, sleeper_.descriptor(), [&](bool stirred) {
-    const TrueTime began = true_now();
     before_each_turn();
-    turns_by_other_lanes_ = chassis.turns_by_others(card);
     const bool urgent = note_causes(stirred ? sleeper_.sleep(0ns) : 0, plan);
     if (plan.called) links_.meet_neighbours();
     plan_sleep(step(machine, urgent), plan);
-    *time_in_turns_ += true_now() - began;
     return Chassis::Rest{plan.until, !plan.hears_links, !running_};
   });
   stop_workers();
@@ -392,7 +388,8 @@ void Loop::count(const CounterSink& sink) const {
   sink("wake_ups", wake_ups_);
   sink("cpu_too_busy", pin_ ? pin_->releases() : 0);
   sink("precedence_given_up", precedence_ ? precedence_->times_given_up() : 0);
-  sink("turns_by_understudy", standby_thread_ ? standby_thread_->turns() : turns_by_other_lanes_);
+  sink("turns_by_understudy", standby_thread_ ? standby_thread_->turns() : 0);
+  if (chassis_ != nullptr) sink("turns_by_other_lanes", chassis_->turns_by_others(card_));
   sink("overflows_under_low_limit", buffers_.blamed());
   sink("helpers_called", shards_.helpers_called());
   sink("turns_by_shards", shards_.turns());

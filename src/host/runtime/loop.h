@@ -203,8 +203,8 @@ class Loop final : public Io, public TrunkRooms {
   TrueTime slept_;
   std::optional<StandbyThread> standby_thread_;
   std::uint64_t wake_ups_ = 0;
-  std::optional<Nanos> time_in_turns_;  // in a chassis, whose CPU time is not this loop's alone
-  std::uint64_t turns_by_other_lanes_ = 0;
+  Chassis* chassis_ = nullptr;
+  std::size_t card_ = 0;
 };
 
 }  // namespace fabric::runtime

@@ -1,0 +1,3 @@
+# One process for a host
+
+The figures are being taken.
