@@ -49,8 +49,7 @@ The three lists share few files. Each is in order of importance.
 
 ### B. Real machines, and changing a plant
 
-1. **Credentials are refused** (`starting_edition`, `run_credentials`), so regions run only on loopback. A tie line's keys must go by `process_number()` of both ends, not by LinkId, which is also why it cannot `dial` or `encrypt`.
-   Certificates must cover every region's addresses. `region_transport` and `Envoy::send` need TLS, and the caller's identity and address; users live in each region's log.
+1. [Credentials](regions.md#credentials) are built. A region that was cut off, or is new, does not catch up on users by itself, and a venue that dials into a region has not been tried.
 2. `fabric apply`, which would also free link-offset changes and `"auto"`. `Numberer` must number remote rows and imports, so a region's own are no longer first: `TiedRegion::first_import`, `Region::lent`, `id_at_home`, `Ranking::number_of`, `TieLines` and `LinkStates::remote_count_` assume that they are.
    Tie digests must accept a neighbour's previous list while it catches up. Make the edition's digest that of the view, so that adding a region touches only its neighbours.
 3. Divide an existing plant, keeping its routes, locks, saved salvos and as-run log. `files_in_base64` cannot read a file with regions, so `unpack` leaves black frames encoded.

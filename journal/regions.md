@@ -58,6 +58,19 @@ Each region has its own log, so two can accept one id, and each has its own "las
 
 The console and `--dir DIR/REGION` name their region in every request, so they never wait for another. That folder no longer passes a take on: if it did, an undo or look-up there would miss it.
 
+## Credentials
+
+An encrypted link's keys already came from its ends' names. A sealed link's came from ids, which differ between a tie line's ends and repeat in every region, so in a plant with regions they come from names too.
+
+| How the far region learns who asks | Verdict |
+|---|---|
+| Pass the client's own token on | The record would have the replica's address, and a list would fail wherever a user is not yet enrolled |
+| The admin token, and a header that names the client | Any admin could pass for a person in the record, which `(own token)` rules out |
+| **A token derived from the link key, which only hosts have, and a header with the rank, the address and the hash of a person's token** | Chosen. The far region finds that hash in its own log, so its limits and revocations stand whatever the first knows |
+
+Users are kept in each region's log, so that one that is cut off can still judge them. An enrolment or revocation therefore goes to all, even from a client that names one region: a revocation that said "done" for one would leave the token good in the rest.
+A tie line does not dial, because replicas must reach each other by HTTP anyway.
+
 ## Figures
 
 With no region, 16 simulated drills (clocks, editions, failover, hand-over and kernels, 20 s each) gave the same report as before, to the last figure but the simulator's own cost.

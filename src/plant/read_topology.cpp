@@ -244,7 +244,6 @@ void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
         Link link = read_link(entry, plant, draws.of(plant.links.size()));
         link.a = as[i];
         link.b = bs[j];
-        link.encrypted = entry.flag("encrypt", true) && is_between_hosts(link, plant);
         if (entry.has("dial")) read_dial(entry, link, plant);
         add_link(entry, link, plant);
       }
@@ -256,13 +255,13 @@ void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
 
 Link read_tie_line(const Fields& entry, const Plant& plant, SeededDraws draws) {
   allow_link_keys(entry);
-  for (const char* key : {"dial", "encrypt"}) {
-    if (entry.is_on(key)) entry.fail(key, "a tie line cannot have this yet");
-  }
+  if (entry.has("dial"))
+    entry.fail("dial", "a tie line cannot dial, since each region's replicas must reach the other's");
   return read_link(entry, plant, draws);
 }
 
-void add_link(const Fields& entry, const Link& link, Plant& plant) {
+void add_link(const Fields& entry, Link link, Plant& plant) {
+  link.encrypted |= entry.flag("encrypt", true) && is_between_hosts(link, plant);
   connect(entry, link, plant);
   object_if_unfit_for_hosts(entry, plant.links.back(), plant);
 }

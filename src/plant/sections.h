@@ -49,7 +49,7 @@ std::vector<GatewaySpec> read_gateways(const Fields& root, const Plant& plant);
 void add_name(const Fields& entry, std::string name, NameIds& ids);
 void check_folder_name(const Fields& entry, const std::string& name);
 Link read_tie_line(const Fields& entry, const Plant& plant, SeededDraws draws);  // but for its ends
-void add_link(const Fields& entry, const Link& link, Plant& plant);
+void add_link(const Fields& entry, Link link, Plant& plant);
 std::vector<Hosted> read_hosted(const Fields& entry, const Plant& plant);
 Nanos read_link_offset(const Fields& destination);  // or kAutoOffset
 std::vector<ProcessId> read_process_ids(const Fields& entry, std::string_view key, const Plant& plant,

@@ -1,14 +1,18 @@
 #include "app/launch/access.h"
 
 #include <fmt/format.h>
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/url/parse.hpp>
+#include <sstream>
 
 #include "host/runtime/address.h"
 #include "host/runtime/true_clock.h"
 #include "host/security/certificates.h"
+#include "host/security/derive.h"
 #include "host/security/issuing.h"
 #include "plant/units.h"
 #include "web/http/error.h"
@@ -19,6 +23,10 @@ namespace {
 using security::Rank;
 
 constexpr const char* kRegistration = "/x-nmos/registration/";
+constexpr const char* kBetweenRegions = "/api/v1/regions/";
+
+// "RANK ADDRESS", and for a person the hash of their token. Only another region's replica is believed.
+constexpr const char* kCallerHeader = "fabric-caller";
 
 void insist_on_loopback(const Process& process, const std::string& address) {
   if (runtime::Address(address, 0).loopback()) return;
@@ -64,7 +72,7 @@ Rank rank_needed(const web::Request& request) {
   if (request.method == "POST" && path.starts_with("/x-nmos/query/")) return Rank::viewer;  // a subscription
   if (path.starts_with("/api/v1/sources/") && path.ends_with("/audio-delay/")) return Rank::operator_;
   const auto operators = {"/api/v1/salvos/", "/api/v1/saved/",       "/api/v1/locks/", "/api/v1/unlock/",
-                          "/api/v1/undo/",   "/api/v1/acknowledge/", "/x-nmos/"};
+                          "/api/v1/undo/",   "/api/v1/acknowledge/", "/x-nmos/",       kBetweenRegions};
   const bool operates =
       std::ranges::any_of(operators, [&](const char* prefix) { return path.starts_with(prefix); });
   return operates ? Rank::operator_ : Rank::admin;
@@ -91,21 +99,76 @@ struct Bearer {
   UserPtr user;  // unless it is one of the shared tokens
   std::string flaw = "this plant needs one of its tokens: Authorization: Bearer TOKEN";  // if it has no rank
   bool may_be_good = false;  // this process cannot tell yet
+  std::string address = {};  // of the client, if a replica has passed its request on
+  bool is_replica = false;   // another region's, for itself or for a client
 };
+
+Bearer before_users_are_known() {
+  return {.flaw = "this process has yet to learn the users from the registry", .may_be_good = true};
+}
+
+Bearer as_user(const UsersPtr& users, const pb::User& user) {
+  Bearer bearer{.flaw = check_in_force(user, PlantTime{runtime::true_now().time_since_epoch()})};
+  if (bearer.flaw.empty()) bearer = {static_cast<Rank>(user.rank()), UserPtr(users, &user), {}};
+  return bearer;
+}
+
+// Not the admin's token, whose holders would then be able to pass for any person in the record.
+std::string token_between_regions(const security::Credentials& credentials) {
+  return boost::algorithm::hex(security::derive(credentials.link_key(), "requests between regions"));
+}
+
+// A person's rank and limits are those in this region's log, so a revocation here stands whatever others
+// know.
+Bearer identify_caller(const KnownUsers& known, const web::Request& request) {
+  const auto header = request.headers.find(kCallerHeader);
+  if (header == request.headers.end()) return {.rank = Rank::admin, .flaw = {}};  // the replica itself asks
+  std::string rank, address, hash;
+  std::istringstream(header->second) >> rank >> address >> hash;
+  const auto* named = std::ranges::find(security::kRankNames, rank);
+  if (named == security::kRankNames.end()) return {};
+  Bearer bearer{.rank = static_cast<Rank>(named - security::kRankNames.begin()), .flaw = {}};
+  if (!hash.empty()) {
+    const UsersPtr users = known.get();
+    const auto is_theirs = [&](const pb::User& user) {
+      return boost::algorithm::hex(user.token_hash()) == hash;
+    };
+    if (!users) return before_users_are_known();
+    const auto user = std::ranges::find_if(users->users(), is_theirs);
+    // Whoever any region knows may read.
+    bearer = user != users->users().end() ? as_user(users, *user)
+                                          : Bearer{.rank = Rank::viewer,
+                                                   .flaw =
+                                                       "this token was enrolled before the region that it is "
+                                                       "for could hear of it; run `fabric enrol` again"};
+  }
+  bearer.address = address;
+  return bearer;
+}
 
 Bearer identify(const security::Credentials& credentials, const KnownUsers& known, const std::string& token) {
   if (const auto rank = credentials.rank_of(token)) return {.rank = rank, .flaw = {}};
   const UsersPtr users = known.get();
   const bool looks_personal = token.starts_with(security::kUserTokenMark);
-  if (!users && looks_personal)
-    return {.flaw = "this process has yet to learn the users from the registry", .may_be_good = true};
+  if (!users && looks_personal) return before_users_are_known();
   const pb::User* user = users && token.size() >= security::kShortestSecret
                              ? find_by_token(*users, hash_of_token(token))
                              : nullptr;
   if (user == nullptr)
     return looks_personal ? Bearer{.flaw = "this token is nobody's; it may have been replaced"} : Bearer{};
-  Bearer bearer{.flaw = check_in_force(*user, PlantTime{runtime::true_now().time_since_epoch()})};
-  if (bearer.flaw.empty()) bearer = {static_cast<Rank>(user->rank()), UserPtr(users, user), {}};
+  return as_user(users, *user);
+}
+
+Bearer identify(const security::Credentials& credentials, const KnownUsers& known,
+                const web::Request& request) {
+  const std::string token = token_of(request);
+  Bearer bearer = identify(credentials, known, token);
+  if (bearer.rank) return bearer;
+  const std::string replicas = token_between_regions(credentials);
+  const bool passed_on =
+      token.size() == replicas.size() && CRYPTO_memcmp(token.data(), replicas.data(), token.size()) == 0;
+  if (passed_on) bearer = identify_caller(known, request);
+  bearer.is_replica = passed_on;
   return bearer;
 }
 
@@ -117,10 +180,14 @@ std::optional<web::Response> refusal_for(const Bearer& bearer, const web::Reques
     return ask_for_token(bearer.flaw);
   }
   std::string cause;
-  if (*bearer.rank < needed) {
+  if (*bearer.rank < needed && !bearer.flaw.empty()) {
+    cause = std::string(kNotAllowed) + bearer.flaw;
+  } else if (*bearer.rank < needed) {
     cause = bearer.user ? fmt::format("{}this needs the rank of {}, which {} lacks", kNotAllowed,
                                       security::name_of(needed), bearer.user->name())
                         : fmt::format("this needs the {} token", security::name_of(needed));
+  } else if (!bearer.is_replica && request.method != "GET" && path_of(request).starts_with(kBetweenRegions)) {
+    cause = "only another region's replica may ask this";
   } else if (bearer.user && is_limited(*bearer.user) && path_of(request).starts_with(kRegistration)) {
     // It could relabel a receiver to fit its patterns, or replace the sender behind a source.
     cause = fmt::format("{}{} has limits, and so may not register devices", kNotAllowed, bearer.user->name());
@@ -209,6 +276,20 @@ http::Access access_as(Rank rank, const Credentials& credentials) {
           .within_plant = true};
 }
 
+http::Access access_as_replica(const Credentials& credentials) {
+  if (!credentials) return {};
+  return {.authority_file = credentials->authority_file(),
+          .token = token_between_regions(*credentials),
+          .within_plant = true};
+}
+
+void vouch_for_caller(web::Request& request) {
+  if (request.rank.empty()) return;
+  request.headers[kCallerHeader] =
+      fmt::format("{} {}", request.rank, request.peer) +
+      (request.user ? ' ' + boost::algorithm::hex(request.user->token_hash()) : "");
+}
+
 http::PlainAccess plain_access(security::Credentials credentials) {
   return {std::bind_front(&security::Credentials::lists_device, std::move(credentials)), kRegistration};
 }
@@ -217,8 +298,8 @@ std::optional<web::Response> screen_upload(const security::Credentials& credenti
                                            const std::shared_ptr<KnownUsers>& users,
                                            const web::Request& head) {
   if (is_registration(head) && credentials.lists_device(head.peer)) return std::nullopt;
-  return refusal_for(identify(credentials, *users, token_of(head)), head,
-                     std::max(rank_needed(head), Rank::operator_), *users);
+  return refusal_for(identify(credentials, *users, head), head, std::max(rank_needed(head), Rank::operator_),
+                     *users);
 }
 
 web::Handler with_tokens(security::Credentials credentials, std::shared_ptr<KnownUsers> users,
@@ -230,8 +311,7 @@ web::Handler with_tokens(security::Credentials credentials, std::shared_ptr<Know
     if (request.method == "OPTIONS" && request.headers.contains("origin"))
       return next(std::move(request), reply);
 
-    const std::string token = token_of(request);
-    const Bearer bearer = identify(credentials, *users, token);
+    const Bearer bearer = identify(credentials, *users, request);
     const std::optional<Rank> rank = bearer.rank;
     if (rank < Rank::operator_ && is_registration(request) && credentials.lists_device(request.peer)) {
       request.device = credentials.device_at(request.peer);
@@ -239,13 +319,16 @@ web::Handler with_tokens(security::Credentials credentials, std::shared_ptr<Know
     }
     if (auto refused = refusal_for(bearer, request, rank_needed(request), *users))
       return reply(web::Ready{std::move(*refused)});
-    request.headers.erase("authorization");
+    web::Request proof;
+    for (const char* name : {"authorization", kCallerHeader})
+      proof.headers.insert(request.headers.extract(name));
+    if (!bearer.address.empty()) request.peer = bearer.address;
     request.rank = security::name_of(rank.value_or(Rank::viewer));
     request.user = bearer.user;
     request.claims_a_user = !bearer.user && claims_a_user(request, *users);
     if (request.method != "GET") return next(std::move(request), reply);
-    next(std::move(request), guarding_streams(reply, [shared, users, token] {
-           return identify(*shared, *users, token).rank.has_value();
+    next(std::move(request), guarding_streams(reply, [shared, users, proof = std::move(proof)] {
+           return identify(*shared, *users, proof).rank.has_value();
          }));
   };
 }

@@ -27,6 +27,11 @@ web::Handler with_tokens(security::Credentials credentials, std::shared_ptr<Know
 // For a client of the plant's own processes.
 http::Access access_as(security::Rank rank, const Credentials& credentials);
 
+// For a replica that asks another region's. With `vouch_for_caller`, the request counts there as its
+// client's.
+http::Access access_as_replica(const Credentials& credentials);
+void vouch_for_caller(web::Request& request);
+
 // Much equipment has no TLS, or cannot be given an authority. A listed device may register without.
 http::PlainAccess plain_access(security::Credentials credentials);
 

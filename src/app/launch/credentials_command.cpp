@@ -15,6 +15,7 @@ namespace {
 struct CredentialsOptions {
   std::filesystem::path plant_file;
   std::filesystem::path folder;
+  std::string region;
   std::set<std::string> replaced;
   bool renew = false;
   bool revoke = false;
@@ -56,10 +57,17 @@ std::string change_credentials(const Plant& plant, const CredentialsOptions& opt
                      security::holds_authority_key(options.folder) ? ", without authority.key" : "");
 }
 
+Plant processes_to_cover(const CredentialsOptions& options) {
+  if (!options.region.empty()) return load_plant(options.plant_file, 0, {}, options.region);
+  Plant all;
+  for_each_region(options.plant_file, 0, [&](const Plant& part) {
+    for (const ProcessId id : present(part.processes)) all.processes.push_back(part.processes[id]);
+  });
+  return all;
+}
+
 void run_credentials(const CredentialsOptions& options) {
-  if (names_regions(options.plant_file))
-    throw std::invalid_argument("a plant with regions cannot have credentials yet");
-  const Plant plant = load_plant(options.plant_file);
+  const Plant plant = processes_to_cover(options);
   const std::string folder = options.folder.string();
   const Herald herald(options.json);
   if (options.renew || options.revoke || !options.replaced.empty())
@@ -81,6 +89,7 @@ void add_credentials(CLI::App& app) {
   command.add_option("plant", options->plant_file, "The plant file")->required();
   command.add_option("folder", options->folder, "A new folder for them, or the one to change")->required();
   command.add_flag("--renew", options->renew, "Make a new certificate, for the file's addresses");
+  command.add_option("--region", options->region, "Make the certificate for this region's hosts alone");
   command.add_option("--replace", options->replaced, "Make a new token or authority, beside the old")
       ->allow_extra_args(false)
       ->delimiter(',')

@@ -168,9 +168,6 @@ void inherit_ports(Plant& file, const std::string& kept, std::uint16_t base_port
 }
 
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
-  if (!options.region.empty() && !options.credentials.empty())
-    throw std::invalid_argument(
-        "a plant with regions cannot have credentials yet, so it runs on loopback only");
   const std::string kept = read_kept_edition(options.dir);
   if (!kept.empty() && digests_in(kept).empty()) {
     throw PlantError(

@@ -8,21 +8,23 @@
 namespace fabric::launch {
 
 regions::Transport region_transport(const Plant& plant, std::uint16_t base_port,
-                                    boost::asio::io_context& context) {
+                                    const Credentials& credentials, boost::asio::io_context& context) {
   if (!plant.region) return {};
   struct Clients {
     std::mutex mutex;
     std::map<std::string, http::Client> by_url;  // of those that have been needed
   };
-  const auto send = [region = plant.region, base_port, &context, clients = std::make_shared<Clients>()](
+  const auto send = [region = plant.region, base_port, &context, tls = credentials.has_value(),
+                     access = access_as_replica(credentials), clients = std::make_shared<Clients>()](
                         regions::RegionNumber to, std::size_t replica, web::Request request,
                         std::chrono::milliseconds silence, regions::Transport::Done done) {
     const RegionAddress::Replica& at = region->all[to].replicas[replica];
     const std::string url = runtime::url_at(
-        at.address, runtime::port_in_region(region->all[to], replica, at.stated_port, base_port), false);
+        at.address, runtime::port_in_region(region->all[to], replica, at.stated_port, base_port), tls);
     std::unique_lock lock(clients->mutex);
-    http::Client& client = clients->by_url.try_emplace(url, context, url).first->second;
+    http::Client& client = clients->by_url.try_emplace(url, context, url, access).first->second;
     lock.unlock();
+    vouch_for_caller(request);
     // Read as it comes, so that a long list over a long link is not taken for silence.
     const auto body = std::make_shared<std::string>();
     const auto finish = [body, done = std::move(done)](http::Result result) {

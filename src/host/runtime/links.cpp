@@ -101,13 +101,13 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
         static_cast<std::size_t>(std::ranges::find(groups_, group_of(port)) - groups_.begin())};
     const std::string host = interface_on(plant.processes[port.peer], plant.links[port.link]).address;
     const Link& link = plant.links[port.link];
+    const auto [caller, called] = std::minmax(process.name, plant.processes[port.peer].name);
+    const bool calls = caller == process.name;
+    const std::string named = fmt::format("link {}/{}/{}", caller, called, layout.set_of(port.link));
     if (!link.dial.empty()) {
       neighbour.tunnel = &lines_.add(plant, self, neighbours_.size());
     } else if (link.encrypted && !key_.empty()) {
-      const auto [caller, called] = std::minmax(process.name, plant.processes[port.peer].name);
-      const std::string purpose =
-          fmt::format("encrypted link {}/{}/{}", caller, called, layout.set_of(port.link));
-      neighbour.tunnel = &tunnels_.emplace_back(0, caller == process.name, security::derive(key_, purpose));
+      neighbour.tunnel = &tunnels_.emplace_back(0, calls, security::derive(key_, "encrypted " + named));
     }
     for (const Traffic traffic : kTraffic) {
       if (!link.dial.empty()) break;
@@ -117,7 +117,10 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
       socket(neighbour.group, Traffic::live).ports[address.key()] = neighbours_.size();  // by a kernel
     }
     neighbours_.push_back(neighbour);
-    if (!key_.empty()) seals_.emplace_back(key_, port.link, self, port.peer);
+    if (key_.empty()) continue;
+    // Ids repeat from region to region, and differ between a tie line's ends. Names do neither.
+    plant.region ? seals_.emplace_back(security::derive(key_, "sealed " + named), 0, calls, !calls)
+                 : seals_.emplace_back(key_, port.link, self, port.peer);
   }
   for (PortId id = 0; id < neighbours_.size(); ++id)
     neighbours_[id].removed = plant.links[process.ports[id].link].removed;

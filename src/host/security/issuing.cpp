@@ -95,7 +95,9 @@ void renew_certificate(const Plant& plant, const fs::path& folder) {
                     authority_key_of(folder).string()));
   }
   std::set<std::string> addresses{"127.0.0.1"};
-  for (const Process& process : plant.processes) addresses.insert(process.address);
+  for (const Process& process : plant.processes) {
+    if (!process.remote) addresses.insert(process.address);
+  }
   const Issued made = issue_certificate(folder / kAuthority, authority_key_of(folder), addresses);
   write_private(folder / kKey, made.key);
   write_private(folder / kCertificate, made.certificate);

@@ -37,8 +37,16 @@ void Envoy::send(RegionNumber to, web::Request request, bool repeatable, Transpo
     if (const auto found = request.headers.find(name); found != request.headers.end())
       passed.headers.insert(*found);
   }
-  // Without the address, which the other region adds: locks and undo go by all that comes before it.
-  passed.headers["from"] = std::string(user_of(api::who_asks(request)));
+  if (request.rank.empty()) {
+    // Without the address, which the other region adds: locks and undo go by all that comes before it.
+    passed.headers["from"] = std::string(user_of(api::who_asks(request)));
+  } else {  // with credentials the transport vouches for these
+    passed.headers.insert(request.headers.extract("from"));
+    passed.peer = request.peer;
+    passed.rank = request.rank;
+    passed.user = request.user;
+  }
+  passed.headers[kPassedOnHeader] = "true";
   passed.headers[kRegionHeader] = region_->all[to].name;
   try_next(
       std::make_shared<Errand>(Errand{to, std::move(passed), repeatable, std::move(done), favourites_[to]}));

@@ -10,6 +10,7 @@ namespace fabric::regions {
 
 // Says which region a request is for, or which has answered it.
 inline constexpr const char* kRegionHeader = "fabric-region";
+inline constexpr const char* kPassedOnHeader = "fabric-passed-on";  // by a replica
 inline constexpr const char* kEveryRegion = "*";
 inline constexpr const char* kOwnRegion = ".";  // from a client that asks only one region's replicas
 

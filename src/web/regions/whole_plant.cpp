@@ -179,16 +179,11 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
 
   // Any region may have a salvo with this id, since none asks another before it accepts one. All are asked at
   // once, so that none delays another's cancel. Only the answer waits.
-  void by_salvo(const Call& call, const web::Reply& reply) {
-    const Transport::Done note =
-        ask_all(call.request, [self = shared_from_this(), call, reply](const Answers& answers) {
-          web::Response own = answers[self->plant_.region->number].response.value_or(web::Response{});
-          const bool is_unread = own.again || own.status == 400;
-          reply(web::Ready{is_unread ? std::move(own) : self->join_salvos(call, answers)});
-        });
-    answer_here(call.request, [envoy = envoy_, note](const Build& build) {
-      envoy->post([note, build] { note({build()}); });
-    });
+  void by_salvo(const Call& call, const web::Reply& reply) { to_all(call, reply, &WholePlant::join_salvos); }
+
+  // Whatever region it names, or a revoked token would still be good in the others.
+  void change_user(const Call& call, const web::Reply& reply) {
+    to_all(call, reply, &WholePlant::join_changes);
   }
 
   template <Listed listed>
@@ -206,6 +201,44 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
   }
 
  private:
+  using Join = web::Response (WholePlant::*)(const Call&, const Answers&) const;
+
+  void to_all(const Call& call, const web::Reply& reply, Join join) {
+    const Transport::Done note =
+        ask_all(call.request, [self = shared_from_this(), call, reply, join](const Answers& answers) {
+          web::Response own = answers[self->plant_.region->number].response.value_or(web::Response{});
+          const bool is_unread = own.again || own.status == 400;
+          reply(web::Ready{is_unread ? std::move(own) : (*self.*join)(call, answers)});
+        });
+    answer_here(call.request, [envoy = envoy_, note](const Build& build) {
+      envoy->post([note, build] { note({build()}); });
+    });
+  }
+
+  // It is done only if it is done in every region. One that lacks the user has none to revoke.
+  web::Response join_changes(const Call& call, const Answers& answers) const {
+    const web::Response* done = nullptr;
+    std::vector<std::string> failures;
+    for (RegionNumber region = 0; region < answers.size(); ++region) {
+      const std::optional<web::Response>& answer = answers[region].response;
+      if (answer && answer->status < 300) {
+        done = &*answer;
+      } else if (!answer || call.request.method != "DELETE" ||
+                 answer->body.find("there is no user") == std::string::npos) {
+        failures.push_back(out_of_reach(plant_, region, answers[region]));
+      }
+    }
+    const web::Response own = answers[plant_.region->number].response.value_or(web::Response{});
+    if (failures.empty()) return done != nullptr ? as_answered(*done) : own;
+    const auto is_alike = [&](const http::Result& each) {
+      return each.response && each.response->status == own.status;
+    };
+    if (std::ranges::all_of(answers, is_alike)) return own;
+    return http::error_response(504,
+                                fmt::format("it is not known to be done in every region, so repeat it: {}",
+                                            fmt::join(failures, "; ")));
+  }
+
   web::Response join_salvos(const Call& call, const Answers& answers) const {
     std::vector<std::string> holders;
     std::string doubt;
@@ -215,6 +248,8 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
       const std::optional<web::Response>& answer = answers[region].response;
       if (answer && answer->status == 404) continue;
       const boost::json::array own = answer ? routes_in(*answer) : boost::json::array();
+      // A region that does not know the user has no salvo of theirs.
+      if (answer && answer->status == 403 && !is_own(region) && !object_in(*answer).contains("id")) continue;
       if (!answer || (answer->status >= 500 && own.empty())) {
         doubt = out_of_reach(plant_, region, answers[region]);
         continue;
@@ -299,6 +334,14 @@ api::Router routes_that_name_no_region(const std::shared_ptr<WholePlant>& front)
   return router;
 }
 
+api::Router routes_for_every_region(const std::shared_ptr<WholePlant>& front) {
+  api::Router router;
+  for (const char* method : {"PUT", "DELETE"})
+    router.add({method, "/api/v1/admin/users/{name}", {"*"}},
+               std::bind_front(&WholePlant::change_user, front));
+  return router;
+}
+
 api::Router routes_for_one_region(const std::shared_ptr<WholePlant>& front) {
   api::Router router;
   const api::Action action = std::bind_front(&WholePlant::only_here, front);
@@ -317,12 +360,14 @@ api::Router routes_for_one_region(const std::shared_ptr<WholePlant>& front) {
 web::Handler for_whole_plant(const Plant& plant, Transport transport, web::Handler own) {
   const auto front = std::make_shared<WholePlant>(plant, std::move(transport), std::move(own));
   const auto handle = [front, router = routes_of(front), local = routes_for_one_region(front),
-                       unplaced = routes_that_name_no_region(front)](web::Request request,
-                                                                     const web::Reply& reply) {
+                       common = routes_for_every_region(front), unplaced = routes_that_name_no_region(front)](
+                          web::Request request, const web::Reply& reply) {
     const auto header = request.headers.find(kRegionHeader);
     const std::string region = header == request.headers.end() ? "" : header->second;
     try {
       api::who_asks(request);  // so that a bad name is refused here, and not once it is to be passed on
+      if (!request.headers.contains(kPassedOnHeader) && common.takes(request))
+        return common(std::move(request), reply);
       if (!region.empty() && region != kEveryRegion) {
         const RegionNumber named = front->number_of(region);
         if (front->is_own(named) && local.takes(request)) return local(std::move(request), reply);
