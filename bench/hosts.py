@@ -58,9 +58,9 @@ class Writer:
         address = next(self.addresses)
         return {"site": site, "host": address, "address": address}
 
-    def replicas(self) -> None:
+    def replicas(self, region: str = "r1") -> None:
         for number in range(1, ROOMS + 1):
-            room = f"r1-room{number}"
+            room = f"{region}-room{number}"
             entry("registry", name=f"{room}-registry", **self.machine(room))
             for plane in PLANES_MS:
                 border = f"{room}-{plane}-border1"
@@ -127,14 +127,7 @@ class Writer:
                 entry("link", a=f"r{a}-core-{plane}{core + 1}", b=peers, plane=plane, delay="2ms", **self.wan)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("larkspurs", type=float, choices=[0.25, 0.5, *range(1, 11)])
-    parser.add_argument(
-        "addresses",
-        type=Path,
-        help="a file of them: 3 replicas, then each region's room machines, core routers and venue machines",
-    )
+def add_shape_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--room-machines", type=int, choices=[1, 2, 3, 4, 6, 12], default=1)
     parser.add_argument("--venue-machines", type=int, choices=[1, 2], default=1)
     parser.add_argument("--core-routers", type=int, choices=range(3, 17), default=3, help="in each plane")
@@ -145,6 +138,17 @@ def main() -> None:
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--latency", default="2ms", help="one way, at worst")
     parser.add_argument("--split-audio", type=float, default=0, help="the share of sources with two clocks")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("larkspurs", type=float, choices=[0.25, 0.5, *range(1, 11)])
+    parser.add_argument(
+        "addresses",
+        type=Path,
+        help="a file of them: 3 replicas, then each region's room machines, core routers and venue machines",
+    )
+    add_shape_options(parser)
     options = parser.parse_args()
     regions = math.ceil(options.larkspurs)
     addresses = options.addresses.read_text().split()

@@ -28,6 +28,7 @@ constexpr int kInconclusive = 3;
 struct DrillArguments {
   std::string name;
   std::string plant;
+  std::string region;
   std::string events;
   std::string report;
   bool simulate = false;
@@ -165,6 +166,7 @@ void add_witness_command(CLI::App& app) {
   const auto options = std::make_shared<WitnessOptions>();
   auto* command = app.add_subcommand("witness", "Record one host's outputs, in a plant that is running");
   add_drill_choice(*command, *arguments);
+  command->add_option("--region", arguments->region, "The one to witness, in a plant that has several");
   command->add_option("--dir", options->running.dir, "The plant's folder, if this host runs part of it");
   command->add_option("--base-port", options->running.base_port, "The plant's first port")
       ->capture_default_str();
@@ -179,7 +181,7 @@ void add_witness_command(CLI::App& app) {
   command->add_option("--record", arguments->report, "Where to write the record")->required();
   command->callback([arguments, options] {
     const Drill drill = chosen_drill(*arguments);
-    const Plant plant = load_plant(drill.plant_file, drill.seed);
+    const Plant plant = load_plant(drill.plant_file, drill.seed, {}, arguments->region);
     write_file(arguments->report, "");
     write_file(arguments->report, serialize(witness(plant, drill, *options)));
   });
@@ -190,6 +192,7 @@ void add_verdict_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<HearingOptions>();
   auto* command = app.add_subcommand("verdict", "Judge a plant from the records of all its hosts");
   add_drill_choice(*command, *arguments);
+  command->add_option("--region", arguments->region, "The one to judge, in a plant that has several");
   command->add_option("--records", options->records, "One from each host")->required();
   command
       ->add_option("--clocks-within-ms", options->clocks_within_ms,
@@ -204,7 +207,7 @@ void add_verdict_command(CLI::App& app, int& exit_code) {
   command->add_option("--report", arguments->report, "Where to write the report, as JSON");
   command->callback([=, &exit_code] {
     const Drill drill = chosen_drill(*arguments);
-    const Plant plant = load_plant(drill.plant_file, drill.seed);
+    const Plant plant = load_plant(drill.plant_file, drill.seed, {}, arguments->region);
     exit_code = publish(hear_witnesses(plant, drill, *options), arguments->report);
   });
 }

@@ -48,6 +48,9 @@ WorkloadSpec read_traffic(const boost::json::value& json) {
   take(spec.fixed_share, fields.number("fixed_share", 0, 1));
   take(spec.regions, fields.integer("regions", 1, 100));
   take(spec.crossing_share, fields.number("crossing_share", 0, 1));
+  spec.imported_share = fields.number("imported_share", 0, 1);
+  if (spec.imported_share && spec.regions > 1)
+    throw std::invalid_argument("give `regions` for a plant under one registry, or else `imported_share`");
   take(spec.galleries, fields.integer("galleries", 1, 100));
   take(spec.operators, fields.integer("operators", 1, kLarge));
   take(spec.venue_interval, fields.time("venue_interval"));

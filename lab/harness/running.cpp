@@ -8,6 +8,7 @@
 #include "host/faults/json_fields.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/true_clock.h"
+#include "lab/harness/company.h"
 #include "lab/harness/files.h"
 #include "lab/harness/real_time.h"
 #include "lab/harness/usage.h"
@@ -26,7 +27,8 @@ void check_started_for_drill(const std::vector<std::string>& argv, std::uint64_t
 
 class RunningPlant final : public RealTime {
  public:
-  RunningPlant(const Plant& plant, std::uint64_t seed, const RunningOptions& options, Judge& judge) {
+  RunningPlant(const Plant& plant, std::uint64_t seed, const RunningOptions& options, Judge& judge)
+      : plant_(plant) {
     if (!options.dir.empty()) adopt(options.dir, seed);
     const auto credentials = launch::credentials_for(plant, plant.replicas, options.credentials);
     const http::Access access = launch::access_as(security::Rank::admin, credentials);
@@ -43,6 +45,7 @@ class RunningPlant final : public RealTime {
   // Past the limit a request waits its turn, which counts toward its take. It would otherwise open a
   // connection, and with credentials this one thread would spend a whole surge shaking hands.
   void request(ProcessId to, web::Request request, OnResponse done) override {
+    keep_to_region(plant_, request);
     Queue& queue = queues_[to];
     queue.waiting.push_back({to, std::move(request), std::move(done)});
     send_from(queue);
@@ -100,6 +103,7 @@ class RunningPlant final : public RealTime {
 
   static void refuse() { throw std::invalid_argument("a witness injects no faults"); }
 
+  const Plant& plant_;
   std::map<pid_t, double> cpu_seconds_;  // as last read, so that a process that ends takes none back
   std::map<ProcessId, Queue> queues_;
 };

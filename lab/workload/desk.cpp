@@ -115,7 +115,7 @@ void Desk::assign_pools() {
     output.mixes =
         &alone == &mixed || (id % 2 == 0 && mixed.size() > 1 && std::ranges::all_of(output.showing, may_mix));
     const auto [known, added] = first_pools.emplace(output.mixes ? &mixed : &alone, pools_.size());
-    for (std::size_t region = 0; added && region < spec_.regions; ++region)
+    for (std::size_t region = 0; added && region < (spec_.imported_share ? 2 : spec_.regions); ++region)
       pools_.push_back(make_pool(*known->first, region));
     output.pool = known->second + id * spec_.regions / outputs_.size();
   }
@@ -124,7 +124,8 @@ void Desk::assign_pools() {
 Desk::Pool Desk::make_pool(const std::vector<SourceId>& sources, std::size_t region) {
   Pool pool;
   for (const SourceId id : sources) {
-    if (id * spec_.regions / plant_.sources.size() == region)
+    const bool imported = plant_.processes[plant_.sources[id].node].remote;
+    if ((spec_.imported_share ? std::size_t{imported} : id * spec_.regions / plant_.sources.size()) == region)
       (watches_[id].cold ? pool.cold : pool.warm).push_back(id);
   }
   // A take needs a choice of at least two.
@@ -138,6 +139,8 @@ Desk::Pool Desk::make_pool(const std::vector<SourceId>& sources, std::size_t reg
 }
 
 std::size_t Desk::draw_pool(const Output& output) {
+  if (spec_.imported_share)
+    return output.pool + (dice_.chance(*spec_.imported_share) && !pools_[output.pool + 1].warm.empty());
   if (spec_.regions == 1 || !dice_.chance(spec_.crossing_share)) return output.pool;
   const std::size_t home = output.pool % spec_.regions;
   const std::size_t away = output.pool - home + (home + 1 + dice_.below(spec_.regions - 1)) % spec_.regions;

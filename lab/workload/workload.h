@@ -36,6 +36,10 @@ struct WorkloadSpec {
   std::size_t regions = 1;
   double crossing_share = 0.2;  // of the routes, whose source is in another region
 
+  // In one region's view of a plant: the share of routes whose source is imported. If it is not stated, those
+  // sources are drawn like any other.
+  std::optional<double> imported_share;
+
   // In place of all that but `zipf`: so many equal parts of the destinations are galleries, and each works
   // one venue at a time. Their operators make `changes_per_s` single takes. Each gallery fires a salvo in
   // every `salvo_interval`, of `small_salvo_routes` to `salvo_routes`. In every `venue_interval`, one moves
