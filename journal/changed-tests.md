@@ -1214,3 +1214,4 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `keep_awake.py` | No limit moved, but the machine is **kinder**: on a virtual machine, tests in lanes no longer meet a halted CPU's slow waking. A real drill with cancels counts any wait of over 3 ms as a hold-up, even one behind this loop. How often that happens was not measured. |
 | `Lanes.cmake` | A sanitized plant has 6 CPUs for 3, which is kinder. Release lanes are unchanged. |
 | `.ci/run` | Every suite still runs once in release, since its two stages take `simulated` and all the rest. The sanitizers' stage is split into `glue` and `unit`, with the same tests. A pause of 20 s comes first, and the summary now names skipped tests. |
+| `SharedPort.Limit*`, `NextGuest` and the renamed sender | The limit's case now demands silence, in `GuestsInTurn`. What is left of it, on one stated host, is a known issue. The others follow a documented change: a guest on the last one's host plays only with a `source_ip`, so they state one. The renamed sender must also stay silent without it. |

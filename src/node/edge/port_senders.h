@@ -27,6 +27,13 @@ struct PlayedAs {
 
 using PortSenders = std::map<PortSender, PlayedAs>;
 
+// Whether any sender of that host has played on that port under an id other than this.
+inline bool is_anothers_host(const PortSenders& senders, const PortSender& sender, std::uint64_t id) {
+  return std::any_of(senders.lower_bound({sender.port, sender.payload_type, sender.host, 0}),
+                     senders.upper_bound({sender.port, sender.payload_type, sender.host, ~0U}),
+                     [&](const auto& each) { return each.second.id != id; });
+}
+
 // The oldest gives way, so that the node's file stays under 300 kB.
 inline void note_played(PortSenders& senders, const PortSender& sender, std::uint64_t id) {
   constexpr std::size_t kMostKept = 4096;

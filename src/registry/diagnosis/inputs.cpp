@@ -121,8 +121,8 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
           fmt::format("gets packets from {}.{}.{}.{} that are another sender's, by their address or SSRC, so "
                       "they are dropped",
                       detail >> 24 & 0xFF, detail >> 16 & 0xFF, detail >> 8 & 0xFF, detail & 0xFF),
-          "start its own sender. If that is the one, with a new id or address, connect it on another port, "
-          "or disconnect it and connect it with no sender_id"};
+          "start its own sender. If that is its address, state it as source_ip and restart the sender, or "
+          "connect it on another port, or disconnect it and connect it with no sender_id"};
     case InputFault::early:
     case InputFault::late:
       return mistimed(flow, trouble.fault == InputFault::early,

@@ -143,6 +143,7 @@ TEST_P(NextGuest, IsMarkedUntilItSendsAndNeverPlaysTheLast) {
   legs_ = std::min(legs, 2);
   is_one_port_ = legs == 3;
   begin(0, named);
+  is_filtered_ = one_host;  // nothing else gives the next guest an address that the last has had
   if (between == Between::overlap) {
     connect(1);
     EXPECT_EQ(run(1s), (std::array{Senders{0}, Senders{}}));
@@ -208,7 +209,7 @@ TEST_F(SharedPort, ASenderKeepsItsIdOnANewHostWhileItsSsrcRunsOn) {
   EXPECT_EQ(run(1s)[0], Senders{0});
 }
 
-TEST_F(SharedPort, ARenamedSenderPlaysWithNoIdAndUnderItsNewOneOnceItRestarts) {
+TEST_F(SharedPort, ARenamedSenderPlaysWithNoIdAndUnderItsNewOneOnceItRestartsAtAStatedAddress) {
   begin(0);
   disconnect(0);
   connect(1, false);
@@ -217,6 +218,10 @@ TEST_F(SharedPort, ARenamedSenderPlaysWithNoIdAndUnderItsNewOneOnceItRestarts) {
   connect(1);
   EXPECT_EQ(run(1s)[1], Senders{}) << "a guest that was left sending brings the same packets";
   restart(0);
+  EXPECT_EQ(run(1s)[1], Senders{}) << "and so does one that restarts";
+  devices_[1].identity.peer = kHost;
+  is_filtered_ = true;
+  connect(1);
   EXPECT_EQ(run(1s)[1], Senders{0});
 }
 
@@ -241,13 +246,43 @@ TEST_F(SharedPort, ASpareWithNoIdLeavesASenderToTheIdThatAwaitsIt) {
   }
 }
 
-// The same packets would come if the second guest had started.
-TEST_F(SharedPort, LimitTheLastGuestRestartsOffAirAndPassesForTheNext) {
+// Guests of two hosts take turns on a port with no source_ip. Each goes on as it likes once it has played.
+class GuestsInTurn : public SharedPort, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seed, GuestsInTurn, testing::Range(0, 24));
+
+TEST_P(GuestsInTurn, TheLastNeverPassesForTheNextHoweverItRestarts) {
+  SeededDraws draws(GetParam());
+  legs_ = 1 + GetParam() % 2;
+  begin(0, GetParam() % 3 != 0);
+  disconnect(0);
+  restart(0);
+  connect(1);
+  for (int step = 0; step < 16; ++step) {
+    first_ = draws.next() % 2;
+    const std::uint32_t sender = step < 4 ? 0 : first_;
+    const std::array<std::function<void()>, 6> events{[&] { pause(sender); },   [&] { resume(sender); },
+                                                      [&] { restart(sender); }, [&] { restart(0); },
+                                                      [&] { crash(); },         [&] { hand_over(); }};
+    events[draws.next() % events.size()]();
+    ASSERT_EQ(run(1ms * (draws.next() % 600))[1].count(0), 0) << "step " << step;
+  }
+  resume(1);
+  run(1500ms);
+  EXPECT_EQ(run(500ms)[1], Senders{1});
+}
+
+// The connection names that address, port and source, and its packets are those that the next guest would
+// send.
+TEST_F(SharedPort, KnownIssueTheLastGuestOfAStatedHostRestartsOffAir) {
+  const test::KnownIssue issue("it passes for the next");
+  share_a_host(1);
+  is_filtered_ = true;
   begin(0);
   disconnect(0);
   restart(0);
   connect(1);
-  EXPECT_EQ(run(1s)[1], Senders{0});
+  EXPECT_EQ(run(1s)[1], Senders{}) << "it passes for the next";
 }
 
 // Only so may two be connected at once.
