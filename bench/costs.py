@@ -68,7 +68,8 @@ def measure(case: str, seconds: float, seed: int) -> str:
         )
         if not report.exists():
             return f"no report: {ran.stderr.strip()[-200:]}"
-        return f"{line_of(name, json.loads(report.read_text()))} withheld {withheld_seconds() - withheld:.1f}s"
+        withheld = withheld_seconds() - withheld
+        return f"{line_of(name, json.loads(report.read_text()))} withheld {withheld:.1f}s"
 
 
 def main() -> None:
