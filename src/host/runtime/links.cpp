@@ -101,13 +101,13 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
         static_cast<std::size_t>(std::ranges::find(groups_, group_of(port)) - groups_.begin())};
     const std::string host = interface_on(plant.processes[port.peer], plant.links[port.link]).address;
     const Link& link = plant.links[port.link];
+    const auto [caller, called] = std::minmax(process.name, plant.processes[port.peer].name);
+    const bool calls = caller == process.name;
+    const std::string named = fmt::format("link {}/{}/{}", caller, called, layout.set_of(port.link));
     if (!link.dial.empty()) {
       neighbour.tunnel = &lines_.add(plant, self, neighbours_.size());
     } else if (link.encrypted && !key_.empty()) {
-      const auto [caller, called] = std::minmax(process.name, plant.processes[port.peer].name);
-      const std::string purpose =
-          fmt::format("encrypted link {}/{}/{}", caller, called, layout.set_of(port.link));
-      neighbour.tunnel = &tunnels_.emplace_back(0, caller == process.name, security::derive(key_, purpose));
+      neighbour.tunnel = &tunnels_.emplace_back(0, calls, security::derive(key_, "encrypted " + named));
     }
     for (const Traffic traffic : kTraffic) {
       if (!link.dial.empty()) break;
@@ -117,22 +117,34 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
       socket(neighbour.group, Traffic::live).ports[address.key()] = neighbours_.size();  // by a kernel
     }
     neighbours_.push_back(neighbour);
-    if (!key_.empty()) seals_.emplace_back(key_, port.link, self, port.peer);
+    if (key_.empty()) continue;
+    // Ids repeat from region to region, and differ between a tie line's ends. Names do neither.
+    plant.region ? seals_.emplace_back(security::derive(key_, "sealed " + named), 0, calls, !calls)
+                 : seals_.emplace_back(key_, port.link, self, port.peer);
   }
   for (PortId id = 0; id < neighbours_.size(); ++id)
     neighbours_[id].removed = plant.links[process.ports[id].link].removed;
   if (pipes_) pipes_->take_edition(plant, self, layout);
 }
 
-int Links::use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell) {
+int Links::use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell,
+                     std::vector<LinkId> but) {
   pipes_.emplace(
-      bell, [this](PortId port, TrueTime came, const PipeReader::Batch& batch) { admit(port, came, batch); });
+      bell, [this](PortId port, TrueTime came, const PipeReader::Batch& batch) { admit(port, came, batch); },
+      std::move(but));
   pipes_->take_edition(plant, self, layout);
   return pipes_->descriptor();
 }
 
 void Links::open_pipes(bool open) {
   if (pipes_) pipes_->set_open(open);
+}
+
+// Should the pipe close while its room fills, the datagram goes by loopback, which takes one of any size. A
+// link that is made to lose datagrams keeps to its MTU, so that it loses as a cable would.
+TrunkRoom Links::lend_room(PortId port, Lane lane) {
+  if (!pipes_ || tunnel(port) != nullptr || faults_.harms_datagrams_to(port, true_now())) return {};
+  return pipes_->lend(port, lane == Lane::live ? Traffic::live : Traffic::urgent);
 }
 
 void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
