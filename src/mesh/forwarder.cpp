@@ -96,7 +96,8 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
   }
   const bool fresh = !downstream.joined.has(stream);
   subscribe(port, stream);
-  if (fresh && want.has_first()) catch_up_if_narrow(now, port, stream, want.first());
+  if (fresh && want.has_first() && comes_in_order(port, stream))
+    begin_catching_up(now, port, stream, want.first());
   const Nanos trip = std::min<Nanos>(want.trip_ms() * 1ms + joins_.round_trip_of(port), longest_round_trip());
   const PacketRange range{want.first(), want.count(), want.repair(), static_cast<std::uint16_t>(trip / 1ms)};
   if (relays_ && !joins_.joined(stream)) {
@@ -133,7 +134,7 @@ void Forwarder::offer(LocalTime now, PortId port, StreamId stream, std::uint32_t
   if (!may_carry(stream, port)) return;
   // On a narrow link, a second copy of what is flowing would hold up the takes that need theirs.
   const Downstream& downstream = downstreams_[port];
-  if (downstream.joined.has(stream) && is_narrow(port, bit_rate(stream))) return;
+  if (downstream.joined.has(stream) && comes_in_order(port, stream)) return;
   wire::Want want;
   want.set_stream(stream);
   want.set_first(first);

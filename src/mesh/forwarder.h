@@ -141,9 +141,7 @@ class Forwarder {
     std::uint64_t drained = 0;    // how many of them a link of that capacity has carried
     std::uint64_t allowance = 0;  // backfill may go while the count of bytes sent is under this
     LocalTime drained_at;
-    std::int64_t load = 0;     // the bit rate of all that is joined
-    std::int64_t joining = 0;  // and of those that were joined with backfill, since `joining_since`
-    LocalTime joining_since;
+    std::int64_t load = 0;  // the bit rate of all that is joined
     std::map<StreamId, CatchUp> behind;
     wire::TrunkMessage offers;  // that it has not been told of
   };
@@ -174,8 +172,8 @@ class Forwarder {
   static bool is_repeat(LocalTime now, Downstream& downstream, std::uint32_t number);
 
   // In forwarder_catch_up.cpp.
-  void catch_up_if_narrow(LocalTime now, PortId port, StreamId stream, std::uint32_t first);
-  bool is_narrow(PortId port, std::int64_t joining) const;
+  void begin_catching_up(LocalTime now, PortId port, StreamId stream, std::uint32_t first);
+  bool comes_in_order(PortId port, StreamId stream) const;
   bool is_on_offer(PortId port, StreamId stream) const;
   void enqueue(Downstream& downstream, Request request) const;
   void queue_live(PortMask ports, const Run& run);
@@ -184,7 +182,7 @@ class Forwarder {
   std::int64_t bit_rate(StreamId stream) const;
 
   // In forwarder_backfill.cpp.
-  std::int64_t rate_of(PortId port) const;  // its link's capacity, or less if that is measured
+  std::int64_t rate_of(PortId port) const;  // at which it may be sent media
   void answer(LocalTime now, PortId port, Request request);
   void send_part(LocalTime now, PortId port, const Request& part, std::span<const Run> runs);
   static void pace(Downstream& downstream, const Request& rest, PacketRange whole);

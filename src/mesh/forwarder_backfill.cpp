@@ -75,9 +75,16 @@ bool Forwarder::is_queued(PortId port, StreamId stream, PacketRange repair) cons
   });
 }
 
+// Headers, the cipher, clocks and control are not among the bytes that are counted here. Without room for
+// them a link that backfill fills would lose packets, and their repairs would keep it full.
 std::int64_t Forwarder::rate_of(PortId port) const {
+  constexpr std::int64_t kHeadersOneIn = 20;
+  constexpr std::int64_t kClocksAndControl = 1'000'000;
+  const Downstream& downstream = downstreams_[port];
   const std::int64_t limit = paths_.figures_out(port_of(port)).rate;
-  return limit != 0 ? std::min(limit, downstreams_[port].capacity) : downstreams_[port].capacity;
+  const std::int64_t rate = limit != 0 ? std::min(limit, downstream.capacity) : downstream.capacity;
+  return rate -
+         std::clamp<std::int64_t>((rate - downstream.load) / 2, 0, rate / kHeadersOneIn + kClocksAndControl);
 }
 
 bool Forwarder::serve(LocalTime now) {

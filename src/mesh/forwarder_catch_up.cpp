@@ -12,21 +12,17 @@ std::int64_t Forwarder::bit_rate(StreamId stream) const {
 }
 
 // While one stream is catching up, others must take their turns with it.
-bool Forwarder::is_narrow(PortId port, std::int64_t joining) const {
+bool Forwarder::comes_in_order(PortId port, StreamId stream) const {
   const Downstream& downstream = downstreams_[port];
-  return (!downstream.behind.empty() || backfill::is_narrow(joining, rate_of(port) - downstream.load)) && !SABOTAGED("live-goes-first");
+  const FlowId flow = streams_.flow(stream);
+  if (SABOTAGED("live-goes-first")) return false;
+  return downstream.behind.empty() ? backfill::comes_in_order(*plant_, flow, downstream.capacity,
+                                                              downstream.capacity - downstream.load)
+                                   : !plant_->flows[flow].format.big();
 }
 
-// A big picture may be forwarded by the kernel, which queues nothing.
-void Forwarder::catch_up_if_narrow(LocalTime now, PortId port, StreamId stream, std::uint32_t first) {
-  Downstream& downstream = downstreams_[port];
-  if (abs(now - downstream.joining_since) > backfill::kAtOnce) {
-    downstream.joining_since = now;
-    downstream.joining = 0;
-  }
-  downstream.joining += bit_rate(stream);
-  if (!is_narrow(port, downstream.joining) || plant_->flows[streams_.flow(stream)].format.big()) return;
-  downstream.behind[stream] = {first, now};
+void Forwarder::begin_catching_up(LocalTime now, PortId port, StreamId stream, std::uint32_t first) {
+  downstreams_[port].behind[stream] = {first, now};
   fanouts_[stream].behind |= port_bit(port);
   any_behind_ = true;
 }
@@ -37,7 +33,8 @@ bool Forwarder::is_on_offer(PortId port, StreamId stream) const {
   const auto offer = offered_.find({port, stream});
   const Downstream& downstream = downstreams_[port];
   return offer != offered_.end() &&
-         (!offer->second.narrow || abs(downstream.drained_at - offer->second.at) < joins_.round_trip_of(port) + backfill::kLongestStep);
+         (!offer->second.narrow || abs(downstream.drained_at - offer->second.at) <
+                                       joins_.round_trip_of(port) + backfill::kLongestStep);
 }
 
 // A stream that is catching up plays from about when it was joined. So its frames go in the order that they

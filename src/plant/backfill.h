@@ -2,6 +2,7 @@
 #pragma once
 
 #include "plant/paths.h"
+#include "plant/timing.h"
 
 namespace fabric::backfill {
 
@@ -13,9 +14,18 @@ inline constexpr Nanos kAtOnce = 60ms;
 // The rest follows this many times as fast as it plays, which soon leaves time for repairs.
 inline constexpr int kPace = 4;
 
-// Whether a link with this bit rate to spare, beside the live media of those that are joining, is too narrow
-// for that. Then they come in order, with their live media last.
-constexpr bool is_narrow(std::int64_t joining, std::int64_t spare) { return kPace * joining > spare; }
+// Whether a flow is joined in order, with its live media behind its backfill, on a link with so much to spare
+// beside it. That is for a line that only a few such sources would fill: on a wider one, flows of many link
+// offsets share the queue. A big picture may be forwarded by the kernel, which queues nothing.
+inline bool comes_in_order(const Plant& plant, FlowId flow, std::int64_t capacity, std::int64_t spare) {
+  constexpr std::int64_t kFew = 16;
+  std::int64_t heaviest = 0;
+  for (const FlowId each : plant.source_of(flow).flows) {
+    if (plant.flows[each].format.big()) return false;
+    heaviest = std::max(heaviest, trunk_bit_rate(plant.flows[each].format));
+  }
+  return kFew * heaviest > capacity && kPace * spare >= heaviest;  // with less, it would never catch up
+}
 
 // It goes in steps, at wake-ups that come anyway. Those are a slot apart at most.
 inline constexpr Nanos kShortestStep = 6ms;

@@ -41,8 +41,12 @@ constexpr std::int64_t kLaterJoinsOneIn = 4;
 // hold up only later salvos.
 constexpr int kCopies = 2;
 
-// Of a flow that comes in order: the first frame, and the next, in which its last packet of sound may end.
-constexpr int kFramesAwaitedInOrder = 2;
+// Of a flow that comes in order: the first frame, the next, in which its last packet of sound may end, and
+// one in hand.
+constexpr int kFramesAwaitedInOrder = 3;
+
+// Sixteen pictures that are not big do not fill it, so nothing comes in order, and it is not worth asking.
+constexpr std::int64_t kWideLink = 1'000'000'000;
 
 // A flow may play nearby in one plane alone. A take waits for the other, unless that follows within this
 // time.
@@ -322,7 +326,6 @@ void Admission::begin_salvo(SteadyTime now) {
   queues_.resize(joining_.size(), {now});
   fetched_by_.resize(plant_.flows.size());
   work_.resize(plant_.processes.size());
-  any_big_ = false;
   most_work_ = deepest_ = wait_to_join_ = 0ns;
 }
 
@@ -337,9 +340,6 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
   std::int64_t all = 0;
   for (const FlowTrees::Demand& demand : demands_) all += added_load(demand);
   for (const Transits& each : transits_) fetched_by_[each.flow] = salvo_;
-  any_big_ = any_big_ || std::ranges::any_of(transits_, [&](const Transits& each) {
-               return plant_.flows[each.flow].format.big();
-             });
   Nanos longest{0};
   for (const FlowTrees::Demand& demand : demands_) {
     if (demand.standing_by) continue;
@@ -350,16 +350,13 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     queue.room = std::max<std::int64_t>(spare - spare / kLaterJoinsOneIn, 1);
     const double slowness =  // the time for each second of backlog
         static_cast<double>(joining_[demand.way]) / static_cast<double>(queue.room);
-    // A flow that comes in order has its own live media's share of the link too, and so outruns playout.
-    const bool in_order = !any_big_ && slowness * backfill::kPace > 1;
-    const Nanos wait = in_order ? std::chrono::duration_cast<Nanos>(std::min(backlog, kFramesAwaitedInOrder * frame_period(destination.rate)) *
-                                                                    (slowness / (1 + slowness)))
-                                : wait_for_past(backlog, slowness);
+    const std::optional<Nanos> in_order = wait_in_order(destination, demand.way);
     if (!in_order) respect_guards(demand.way);
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
     queue.own = std::max(
-        queue.own, in_order ? wait : std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0)));
-    longest = std::max(longest, std::min(ahead + wait, backlog));
+        queue.own, in_order.value_or(std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0))));
+    longest =
+        std::max(longest, std::min(ahead + in_order.value_or(wait_for_past(backlog, slowness)), backlog));
     const bool spread = demand.bit_rate >= kBigBitRate &&
                         paths_.strain(trees_.sender(demand.way)) == Strain::none &&
                         paths_.strain(trees_.sender(demand.way ^ 1)) == Strain::none;
@@ -372,6 +369,22 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
                            work_[trees_.sender(demand.way ^ 1)] += work / 2});
   }
   return {depth, std::max(longest - kBackfillQueue, 0ns)};
+}
+
+// None unless the route comes in order by that way. It then has its own live media's share of the link as
+// well as the spare, and so outruns playout: a take waits only for its first frames.
+std::optional<Nanos> Admission::wait_in_order(const Destination& destination, FlowTrees::Way way) const {
+  const std::int64_t capacity = plant_.links[way / 2].capacity;
+  if (capacity >= kWideLink) return std::nullopt;
+  const std::int64_t added = added_on(demands_, way);
+  const std::int64_t spare = capacity - trees_.load(way) - added;
+  const auto is_in_order = [&](const Transits& each) {
+    return backfill::comes_in_order(plant_, each.flow, capacity, spare);
+  };
+  if (std::ranges::none_of(transits_, is_in_order)) return std::nullopt;
+  const std::int64_t joining = std::max(joining_[way], added);
+  return kFramesAwaitedInOrder * frame_period(destination.rate) * joining /
+         (joining + spare - spare / kLaterJoinsOneIn);
 }
 
 void Admission::respect_guards(FlowTrees::Way way) {

@@ -128,6 +128,7 @@ class Admission {
   bool is_in_time(const Destination& destination, Nanos leeway) const;
   void clear_survey();
   FlowId add_fetches(PlaneSet late, Fetch& all) const;
+  std::optional<Nanos> wait_in_order(const Destination& destination, FlowTrees::Way way) const;
   void respect_guards(FlowTrees::Way way);
   void post(DestinationId destination, FlowId flow, Books::Kind kind, Use use);
   std::string check_capacity(const Destination& destination, const FlowTrees& trees,
@@ -150,8 +151,7 @@ class Admission {
   std::vector<std::uint64_t> fetched_by_;      // by flow: the last salvo whose backfill counted it
   std::uint64_t salvo_ = 1;
   SteadyTime began_;
-  Nanos deepest_{0};      // the most of the past that any of its routes may need
-  bool any_big_ = false;  // of its pictures
+  Nanos deepest_{0};  // the most of the past that any of its routes may need
   Nanos most_work_{0};
   Nanos wait_to_join_{0};
   std::vector<FlowTrees::Way> joined_;  // where this salvo has backfill
