@@ -1,0 +1,44 @@
+# Cold takes on narrow lines
+
+## The problem
+
+A station's line carries two or three feeds, and its link offset is some 400 ms. A cold take there waited about that long, though the line was a third full.
+Live media always went before backfill, so the backfill had only the line's spare capacity. Unless that was four times the flow, the planner gave up on it, and named a frame that had not been captured yet.
+
+The priority was the wrong way round. A new flow's live packets are a whole link offset from being due, and its backfill is due now.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Count on backfill whenever the spare capacity outruns playout | Not built. On a line of 20 Mbit/s with two feeds and a third joining, 2 are spare, and the take would still wait 280 ms. |
+| Leave the old flow first, since the node has it past the cut already | Not built. A take that missed would have to fetch it again, and admission would count flows by time. |
+| Hold live media back once backfill has queued for a step | Not built. The node would see live media start and then stop, which is how a plane fails. |
+| **Send the joining flow in order, with its live media behind its backfill** | Chosen. The flow was admitted, so it has at least its own rate, and a take waits only for its first frames. |
+
+The parts of all flows that are catching up on a link go in the order that they are due, a frame at a time. The node knows that it is catching up because only backfill has come, and then takes silence for a queue and not for loss.
+
+## Figures
+
+Simulated. `cold-takes-on-a-narrow-line` has feeds of 6 Mbit/s on 18, 20 ms away, with a link offset of 400 ms. The floor is 20 ms. Seed 1, 30 takes.
+
+| | Median, ms | Failed; frames marked |
+|---|---|---|
+| the planner does not count on the order, as before | 453 | 0; 0 |
+| in order, waiting for 80 ms of media, in parts of up to 64 ms | 113 | 1; 1 |
+| a frame at a time | 73 | 1; 1 |
+| and an offer is doubted for a round trip, not for twice the backlog time | 73 | 0; 0 |
+
+That is 2.6 frames over the floor. A take that comes within a few frames of the last one takes 110 to 150 ms. If the line is then booked to its capacity, it still waits the whole link offset.
+
+## Wrong guesses
+
+- **That it should apply to any link that is short of room.** On `full-far-venues`, where dozens of flows with several link offsets fill a link, it marked 63 frames and split a salvo. That was not traced.
+  A flow that starts late never catches up on a link with nothing to spare, which may be the cause. So it is kept to lines that sixteen such pictures would fill, with a quarter of one to spare.
+- **That the forwarder's count of bytes was near enough.** Filling a line of 20 Mbit/s by that count left no room for headers, clocks and control. The line's queue overflowed, each loss was asked for three times and each answer repeated twice, and so it stayed full for seconds.
+  Backfill now leaves a twentieth and 1 Mbit/s, or half of the spare if that is less.
+
+## Two takes on one line
+
+A station's two outputs and two takes are four feeds, which its line cannot carry. Three salvos in ten had a route refused for that, with 30 stations.
+A take that lacks capacity now waits, for up to a second, if an earlier one is about to cut on its node and so leave its old flows.
