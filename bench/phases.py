@@ -100,12 +100,25 @@ def print_steps(big: list[Any], singles: list[Any]) -> None:
         "the first replica has applied it": lambda salvo: [salvo["stored_ms"]],
         "nodes have the entry": lambda salvo: [node["entry_ms"] for node in salvo["nodes"]],
         "nodes have both": lambda salvo: [ready(node) for node in salvo["nodes"]],
+        "the leader has picked": lambda salvo: [salvo.get("pick", {}).get("made_ms")],
         "the named frame": lambda salvo: [salvo["frame_ms"]],
         "from the last node's having both to that frame":
             lambda salvo: [salvo["frame_ms"] - at_share(map(ready, salvo["nodes"]), 1)],
     }
     for words, times in steps.items():
         row(words, *by_share([times(salvo) for salvo in big]), spread([times(each)[0] for each in singles]))
+
+
+def print_picks(big: list[Any]) -> None:
+    heading("What set the frames of the big salvos that were open, and ms from the last node's having both.",
+            "Set by", "Salvos", "To the pick", "From that to the frame", "Most often")
+    picked = [salvo for salvo in big if "pick" in salvo]
+    for cause, count in Counter(salvo["pick"]["set_by"] for salvo in picked).most_common():
+        its = [salvo for salvo in picked if salvo["pick"]["set_by"] == cause]
+        row(cause, count,
+            spread([each["pick"]["made_ms"] - at_share(map(ready, each["nodes"]), 1) for each in its]),
+            spread([each["frame_ms"] - each["pick"]["made_ms"] for each in its]),
+            "{}, {} times".format(*Counter(each["pick"]["node"] for each in its).most_common(1)[0]))
 
 
 def spent(samples: list[Sample], salvo: Any, share: float) -> list[float]:
@@ -185,6 +198,7 @@ def print_table(out: Path, name: str, plant: Path, half_trip_ms: float) -> None:
     salvos = [salvo for salvo in sought if salvo.get("nodes")]
     big = [salvo for salvo in salvos if salvo["routes"] >= BIG]
     print_steps(big, [salvo for salvo in salvos if salvo["routes"] == 1])
+    print_picks(big)
     print(f"\n{len(sought) - len(salvos)} more had no phases: they were refused, or have been forgotten.")
     cpus = {each["address"]: each["samples"] for each in map(load, out.rglob(f"{name}/cpus-*.json.gz"))}
     if big:

@@ -978,6 +978,15 @@ components:
           properties:
             stored_ms: {type: number, description: When this replica applied its entry}
             frame_ms: {type: [number, "null"]}
+            pick:
+              description: Of an open salvo, when the leader chose or heard its frame, and what kept that from being sooner
+              type: object
+              additionalProperties: false
+              required: [made_ms, set_by, node]
+              properties:
+                made_ms: {type: number}
+                set_by: {enum: [way, written, order, hold_ups, bound, node]}
+                node: {type: string}
             waited_for:
               description: The last node to be ready, once all have reported or have had a second to
               type: object

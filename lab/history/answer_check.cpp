@@ -99,16 +99,12 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
   const PlantTime named{Nanos{value_to<std::int64_t>(first.json.at("time_ns"))}};
   const TrueTime due{named.time_since_epoch()};
   const bool immediate = field(salvo.request, "frame").is_null();
+  // One that was replaced before its first answer may have been wanted until then.
+  const bool taken_over = field(first.json.at("routes").at(route), "replaced") == true;
   const auto ended = std::ranges::find_if(salvo.accepted, [&](const Answer& answer) {
     // A scheduled take that a lock left unchanged has set nothing, like one that the lock withdrew.
-    return withdrawn(state_of(answer.json, route)) ||
+    return (taken_over && immediate) || withdrawn(state_of(answer.json, route)) ||
            (!immediate && field(answer.json.at("routes").at(route), "unchanged") == true);
-  });
-  const bool replaced = std::ranges::any_of(salvo.accepted, [&](const Answer& answer) {
-    const auto& said = answer.json.at("routes").at(route);
-    // One that cut on a pick which the log lacked did not play on its salvo's frame either.
-    return field(said, "replaced") == true ||
-           text(field(said, "reason")).find("was picked") != std::string::npos;
   });
   // One that yields is wanted only once the log holds that a node, unaware of the lock, fired it on its
   // frame.
@@ -132,7 +128,7 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
     auto& [takes, steps] = levels[{id, level}];
     const std::size_t take = takes.size();
     takes.push_back({source, first_frame_due(named, destination.rate, destination.link_offset), immediate,
-                     named, replaced || ended != salvo.accepted.end()});
+                     named, ended != salvo.accepted.end()});
     steps.push_back({Step::Kind::commit, salvo.sent, first.until, take});
     if (!immediate) steps.push_back({Step::Kind::come_due, due - kClockSlack, wanted_by, take});
     if (ended != salvo.accepted.end()) {

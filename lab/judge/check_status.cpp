@@ -26,7 +26,7 @@ class AcceptedTakes {
       const auto took_over = [&](const Take* other) {
         return !other->named.empty() && other->planned < take->planned && !other->precedes(*take);
       };
-      if (take->replaced && std::ranges::any_of(timeline, took_over)) continue;
+      if (take->taken_over && std::ranges::any_of(timeline, took_over)) continue;
       if (take->state == Take::State::accepted && !take->named.empty() && !take->salvo->may_be_cancelled() &&
           !tape.runs().empty())
         entries_.push_back({take, take->planned, tape.due(take->planned)});

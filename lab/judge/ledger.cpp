@@ -103,8 +103,8 @@ bool Take::rejected() const { return state == State::rejected || salvo->all_atte
 bool Take::precedes(const Take& other) const {
   if (named.empty() || other.named.empty()) return false;
   // Of two that were asked for at once and were under way together, the later may take the destination over
-  // before the other has a frame. The record must then say that the other never played.
-  const bool took_over = other.replaced && !salvo->asked_frame && !other.salvo->asked_frame &&
+  // before the other has a frame. The other's first answer must then say that it never plays.
+  const bool took_over = other.taken_over && !salvo->asked_frame && !other.salvo->asked_frame &&
                          salvo->due < other.salvo->acknowledged && other.salvo->due < salvo->acknowledged;
   if (planned != other.planned) return planned < other.planned && !took_over;
   if (salvo->frame != other.salvo->frame && (salvo->asked_frame || other.salvo->asked_frame))
@@ -353,6 +353,7 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
         take.state != Take::State::unknown && (take.state == Take::State::rejected) != rejected;
     take.state = std::max(take.state, state);
     take.replaced |= field(routes[i], "replaced") == true;
+    if (exchange.answered == salvo.acknowledged) take.taken_over = field(routes[i], "replaced") == true;
     take.unchanged |= field(routes[i], "unchanged") == true;
     take.kept_out |= text(field(routes[i], "reason")).find("would have put other") != std::string_view::npos;
     take.said_cut |= std::ranges::any_of(items(field(routes[i], "levels")), [](const json::value& level) {
@@ -373,11 +374,11 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     // A node that was out of touch may have cut on a pick that the log lacked, or on the bound for want of
     // one. The entry gave it that frame before any withdrawal, and the record says which it was.
     constexpr Nanos kWidestBounds = 1500ms;
+    const std::string_view reason = text(field(routes[i], "reason"));
     const bool was_bounded =
-        rescheduled && !salvo.asked_frame && std::abs(planned - named) * grid.period() <= kWidestBounds &&
-        text(field(routes[i], "reason")).find(named < planned ? "was picked" : "its entry allowed") !=
-            std::string_view::npos;
-    if ((named < planned && !was_bounded) || (named != planned && !rescheduled))
+        rescheduled && !salvo.asked_frame && (named - planned) * grid.period() <= kWidestBounds &&
+        (reason.find("was picked") != std::string_view::npos || reason.find("its entry allowed") != std::string_view::npos);
+    if (named < planned || (named != planned && !rescheduled))
       unexplained_frames_.emplace_back(&take, named);
     name_frame(take, planned);
     name_frame(take, named);

@@ -55,7 +55,8 @@ Features features_of(std::uint64_t seed) {
   return {.maps_sound = dice.chance(0.5),
           .compresses = dice.chance(0.5) && theme.has_room,
           .arms = dice.chance(0.5) && theme.bears_takes,
-          .moves_offsets = dice.chance(0.5) && theme.write != write_offset_changes};
+          .moves_offsets = dice.chance(0.5) && theme.write != write_offset_changes,
+          .picks = dice.chance(0.6) && seed >= kFirstPickedSeed};
 }
 
 std::string draw_compressed_format(std::uint64_t seed) {
@@ -77,6 +78,24 @@ void add_armed_salvos(Pen& pen, const Theme& theme) {
     add_whole_salvo(pen, when);
     if (pen.dice.chance(0.5) && std::exchange(may_interrupt, false)) interrupt(pen, wait);
   }
+}
+
+// Each waits for a slow node, while later takes and cues come for the same destinations.
+void add_open_salvos(Pen& pen, const Theme& theme) {
+  if (theme.alone || !theme.bears_takes) return;
+  const std::string when = just_before(pen, pen.turning_points.size(), 100ms);
+  if (pen.is_kept_clear(when)) return;
+  const Nanos wait = slow_a_node(pen, when);
+  const int first = pen.salvos + 1;
+  for (int count = pen.roll(2, 4); count > 0; --count) {
+    const bool is_first = pen.salvos < first;
+    pen.begin("salvo", is_first ? when : pen.during(first, static_cast<int>(wait / 1us)));
+    const std::string routes = pen.routes(1);
+    pen.add(R"(id = "s{}", {})", ++pen.salvos, routes);
+    if (pen.dice.chance(0.2)) is_first ? pen.add(R"(require = "all")") : pen.add("scheduled_in_ms = {}", pen.roll(60, 400));
+    pen.end();
+  }
+  if (pen.dice.chance(0.5)) interrupt(pen, wait);
 }
 
 // The first moves as the story begins. Others are asked for, or move, at its turning points.

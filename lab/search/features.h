@@ -13,6 +13,7 @@ struct Features {
   bool compresses = false;
   bool arms = false;
   bool moves_offsets = false;
+  bool picks = false;  // every salvo that can be is open
 };
 
 Features features_of(std::uint64_t seed);
@@ -22,6 +23,7 @@ std::string draw_compressed_format(std::uint64_t seed);
 
 // These follow the story, since they aim at its events.
 void add_armed_salvos(Pen& pen, const Theme& theme);
+void add_open_salvos(Pen& pen, const Theme& theme);
 void add_offset_changes(Pen& pen, int least_ms);
 
 // An offset starts to move this long after it is asked to, so a story that is to meet it waits as long.

@@ -74,7 +74,7 @@ class Author : Pen {
 
   Scenario write() {
     const std::string name = fmt::format("seed-{}", seed_);
-    const std::string plant = write_plant();
+    const std::string plant = (features_.picks ? "pick_frames = true\n" : "") + write_plant();
     if (!theme_.alone) {
       for (int count = roll(4, theme_.write != nullptr ? 8 : 14); count > 0; --count) add_salvo();
     }
@@ -82,6 +82,7 @@ class Author : Pen {
     if (theme_.write == nullptr || (!theme_.alone && dice.chance(0.5))) add_faults();
     if (dice.chance(0.1)) add_hand_over();
     if (features_.arms) add_armed_salvos(*this, theme_);
+    if (features_.picks) add_open_salvos(*this, theme_);
     if (features_.moves_offsets) add_offset_changes(*this, offset_ms_);
     const Scenario scenario{name, plant,
                             fmt::format(kDrill, theme_.name, name, seed_, length() / 1ms / 1000.0,

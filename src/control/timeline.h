@@ -60,7 +60,7 @@ struct Take {
   PlantTime opens;
   PlantTime instant;   // of a cue that an open take may pass; at a node, also that of a pick
   bool alone = false;  // its salvo has one node, which picks for itself
-  bool early = false;  // a pick has given it `frame`, and its own salvo's record may have another
+  bool early = false;  // a pick has given it `frame`, and its salvo's record may have another
 
   bool is_open() const { return opens != PlantTime{}; }
   bool awaits_pick() const { return is_open() && !early; }
@@ -148,24 +148,23 @@ inline void fold(Timeline& timeline, const Take& take, PlantTime due) {
   timeline.cut = cut_after(timeline.cut, due);
 }
 
-// Gives a take the instant that was picked, and its frame for that, unless it has an earlier one. Takes that
-// were asked for at once keep their order, so any before it come along, and it takes their levels over. They
-// pass the cues for later instants. So whichever order picks come in, a node and the log end with the same
-// timeline. `moved` is called for each of those others.
+// Gives a take the instant that was picked, and its frame for that. Takes that were asked for at once keep their
+// order, so any before it move to that place too, where it takes their levels over. They keep their frames, as
+// if they had been rescheduled. All of them pass the cues for later instants. So whichever order picks come in,
+// a node and the log end with the same timeline. `moved` is called for each of those others.
 template <class Moved>
 void bring_forward(Timeline& timeline, Revision entry, PlantTime time, FrameNumber frame, Moved moved) {
   const auto own = std::ranges::find(timeline.takes, entry, &Take::entry);
-  if (own == timeline.takes.end() || own->place < frame) return;
+  if (own == timeline.takes.end()) return;
+  own->frame = std::min(own->frame, frame);
+  if (own->place < frame) return;
   const auto is_later_cue = [&](const Take& take) {
     return !take.immediate && (take.place > frame || (take.place == frame && take.instant > time));
   };
   for (auto take = timeline.takes.begin(); take <= own; ++take) {
     if (!take->immediate || (take != own && take->place <= frame)) continue;
-    if (take->place > frame) take->place = take->frame = frame;
-    if (take != own) {
-      take->early = true;
-      moved(*take);
-    }
+    take->place = frame;
+    if (take != own) moved(*take);
     auto to = take;
     while (to != timeline.takes.begin() && is_later_cue(to[-1])) --to;
     std::rotate(to, take, take + 1);
@@ -182,6 +181,16 @@ inline void strike_out(Flows& changes, const Flows& later) {
 template <class Changes>
 bool keeps_all(const Changes& changes) {
   return std::ranges::all_of(changes, [](FlowId flow) { return flow == kKeepFlow; });
+}
+
+// Whether the later takes that were asked for at once, and that `counts`, set all its levels.
+template <class Counts>
+bool is_covered(const Timeline& timeline, const Take& take, Counts counts) {
+  Flows left = take.flows;
+  for (const Take* later = &take + 1; later != timeline.takes.data() + timeline.takes.size(); ++later) {
+    if (later->immediate && !later->yields && counts(*later)) strike_out(left, later->flows);
+  }
+  return keeps_all(left);
 }
 
 template <class Changes>

@@ -190,6 +190,7 @@ void compare_settings(const Plant& running, const Plant& next, std::vector<std::
     settings["tick"] = plant.tick == choose_tick(plant) ? 0 : plant.tick.count();
     settings["house_rate"] = frame_period(plant.house_rate).count();
     settings["allow_faults"] = plant.allow_faults ? 1 : 0;
+    settings["pick_frames"] = plant.pick_frames ? 1 : 0;
     const PanelSpec panels = plant.panels ? *plant.panels : PanelSpec{};
     // With no port to tell it by, this shows whether the replicas run their thread for panels.
     if (plant.panels && !panels.swp08_port && !panels.videohub_port && !panels.tally_port)

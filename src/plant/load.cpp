@@ -89,6 +89,7 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
                    "time_zone",
                    "tick",
                    "allow_faults",
+                   "pick_frames",
                    "allowed_origins",
                    "nmos_registries",
                    "dns_sd",
@@ -112,7 +113,8 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
 
   const std::string stem = std::filesystem::path(text.file_name).stem();
   Plant plant{.name = root.text("name", inherited.name.empty() ? stem : inherited.name),
-              .allow_faults = root.flag("allow_faults", false)};
+              .allow_faults = root.flag("allow_faults", false),
+              .pick_frames = root.flag("pick_frames", false)};
   if (plant.name.empty()) root.fail("name", "it is empty");
   if (root.has("house_rate")) plant.house_rate = root.parsed("house_rate", parse_rate);
   if (root.has("time_zone"))

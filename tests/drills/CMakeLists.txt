@@ -58,6 +58,7 @@ add_test(NAME drills.search-weather COMMAND fabric-lab search --first 2010000000
 add_test(NAME drills.search-offsets COMMAND fabric-lab search --first 2020000000000 --seeds 30 --jobs 1 --theme offset-changes)
 add_test(NAME drills.search-locked-recovery COMMAND fabric-lab search --first 2030000000000 --seeds 8 --jobs 1 --theme locked-recovery)
 add_test(NAME drills.search-features-in-recovery COMMAND fabric-lab search --first 2040000000000 --seeds 16 --jobs 1 --theme recovery)
+add_test(NAME drills.search-picks COMMAND fabric-lab search --first 3000000000000 --seeds 60 --jobs 1)
 add_test(NAME drills.search-features COMMAND fabric-lab search --first 2070000000000 --seeds 60 --jobs 1)
 
 # The link offset that is advised must play clean on drawn links.
@@ -120,6 +121,7 @@ function(sabotaged name defence violation)
 endfunction()
 sabotaged(kernel-stamps-believed kernel-stamps-believed "P3 misaligned" ${here}/kernel-steps-in-a-gap.toml)
 sabotaged(audio-is-taken-late audio-is-taken-late "P3 misaligned[^\n]*one steady clock" --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1)
+sabotaged(silent-takeover silent-takeover "P1 lost_change" ${here}/taken-over.toml)
 sabotaged(never-sheds never-sheds "P3 muted" ${here}/shed-in-order.toml)
 sabotaged(losses-told-at-once losses-told-at-once "limit[^\n]*report_bytes" ${here}/losses-cost-little.toml)
 sabotaged(strain-hurries strain-hurries "limit[^\n]*trunk_sends" ${here}/starved-machine-stays-small.toml)

@@ -23,6 +23,10 @@ from .surge import Surge
 
 def run(options: argparse.Namespace, folder: Path) -> Record:
     file = drawn.draw_plant(options.fabric, options.seed, folder) if options.drawn else PLANT_FILE
+    if options.pick_frames:
+        folder.mkdir(parents=True, exist_ok=True)
+        text, file = file.read_text(), folder / "picking.toml"
+        file.write_text("pick_frames = true\n" + text)
     plant = Plant(options.fabric, folder, options.base_port or free_ports(), options.seed, file, options.cpus)
     try:
         record = drawn.blank_record(file, plant.roles()) if options.drawn else plant.blank_record()
@@ -53,6 +57,7 @@ def main() -> int:
     parser.add_argument("--no-opening", action="store_true", help="draw every fault at random")
     parser.add_argument("--only", default="", help="draw only faults of this KIND or KIND:ROLE")
     parser.add_argument("--drawn", action="store_true", help="draw the plant from the seed too; no opening")
+    parser.add_argument("--pick-frames", action="store_true", help="make every salvo open that can be")
     parser.add_argument("--cpus", default="", help="confine the plant to these CPUs, such as 0 or 2-3")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, help="default: a free block")

@@ -38,6 +38,8 @@ class Cuts:
                 self.check_held(take)
             elif take.state in WITHDRAWN:
                 self.check_withdrawn(take)
+            elif take.state == "replaced":
+                self.check_taken_over(take)
             else:
                 self.verdict.expect(
                     "P5 never_fires", not take.cuts, lambda: f"{self.where(take.cuts[0])}: {take}"
@@ -250,6 +252,18 @@ class Cuts:
         return run.first <= take.frame and any(
             run.labels[level] != source and owners[level].before(take)
             for level, source in take.levels.items()
+        )
+
+    def check_taken_over(self, take: Take) -> None:
+        """It never plays, and takes that were under way with it, or came later, had asked for all its levels."""
+        rivals = [
+            other
+            for other in self.takes
+            if other is not take and other.state != "rejected" and take.sent < other.acknowledged
+        ]
+        asked = {level for other in rivals if other.sent < take.acknowledged for level in other.levels}
+        self.verdict.expect(
+            "P1 applied", not take.cuts and asked >= set(take.levels), lambda: f"{self.name}: {take}"
         )
 
     def check_withdrawn(self, take: Take) -> None:

@@ -61,7 +61,8 @@ class Engineers:
     def change(self, draw: random.Random, part: Part, direction: str) -> bool:
         with self.editing:
             parts = [each for each in self.parts if each is not part] + [part] * (direction == "adds")
-            body = {"toml": plant_text(draw, parts, self.plant.seated), "force": direction == "removes"}
+            text = plant_text(self.plant.text, draw, parts, self.plant.seated)
+            body = {"toml": text, "force": direction == "removes"}
             if not self.edit(draw, "apply", body, {direction: part.names}):
                 return False
             self.parts = parts
@@ -75,7 +76,7 @@ class Engineers:
         """As docs/changing.md says, on a host where `fabric up` runs."""
         with self.editing:
             newcomer = f"{seat}{SUCCESSOR}{next(self.numbers)}"
-            body = {"toml": plant_text(draw, self.parts, self.plant.seated | {seat: newcomer})}
+            body = {"toml": plant_text(self.plant.text, draw, self.parts, self.plant.seated | {seat: newcomer})}
             if not self.edit(draw, "apply", body, {"replaces": seat}):
                 return False
             if not wait_for(lambda: self.plant.adopt([newcomer]), 30):

@@ -50,6 +50,7 @@ class Take:
     acknowledged: int = NEVER
     cancelled: int = NEVER
     failed: int = NEVER  # when an answer first said so
+    taken_over: bool = False  # its first answer said that it was replaced, so it was never owed a cut
     state: str = "rejected"  # as last looked up; also for dry runs and ids that are not on record
     replaced: bool = False  # a look-up said that it never played
     unchanged: bool = False  # a look-up said that it had no cut to make, under a lock
@@ -111,10 +112,14 @@ def levels_of(route: Json) -> dict[int, str]:
     }
 
 
-def learn(record: Record, takes: dict[str, Take], call: Call) -> None:
+def learn(record: Record, takes: dict[str, Take], call: Call, is_prompt: bool) -> None:
     for route in call.reply["routes"]:
         take = takes[route["destination"]]
         take.state = route["state"]
+        if take.state == "accepted" and route.get("replaced") and is_prompt:
+            take.taken_over = True
+        if take.taken_over and route.get("replaced"):
+            take.state, take.cancelled = "replaced", min(take.cancelled, call.done)
         take.replaced |= route.get("replaced", False)
         take.unchanged |= route.get("unchanged", False)
         take.fired |= route.get("fired", False)
@@ -152,7 +157,7 @@ def takes_of(record: Record, salvos: dict[str, Salvo]) -> dict[str, list[Take]]:
             for route in salvo.body["routes"]
         }
         for call in salvo.accounts:
-            learn(record, takes, call)
+            learn(record, takes, call, call.done == salvo.acknowledged and "frame" not in salvo.body)
         if all(call.status == 503 for call in salvo.sendings):
             for (
                 take

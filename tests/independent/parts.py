@@ -4,7 +4,6 @@ import json
 import random
 from typing import NamedTuple
 
-from .plant import PLANT_FILE
 from .record import ADDED_OFFSET, MS
 
 DELAYS_MS = {"venue1": 2, "venue2": 7, "room1": 1, "room2": 2, "room3": 3}
@@ -56,9 +55,9 @@ def draw_part(draw: random.Random, number: int) -> Part:
     return Part(source, nodes[0], destination, nodes[1], processes, tables)
 
 
-def plant_text(draw: random.Random, parts: list[Part], seated: dict[str, str]) -> str:
+def plant_text(first: str, draw: random.Random, parts: list[Part], seated: dict[str, str]) -> str:
     """The parts go before or after the first entries, so that whatever survives moves about in the file."""
-    text, added = PLANT_FILE.read_text(), "".join(table for part in parts for table in part.tables)
+    text, added = first, "".join(table for part in parts for table in part.tables)
     for seat, replica in seated.items():
         text = text.replace(f'"{seat}"', f'"{replica}"')
     at = draw.choice([text.index("[[router]]"), len(text)])

@@ -63,6 +63,7 @@ class Plant:
         self, fabric: Path, folder: Path, base_port: int, seed: int, file: Path = PLANT_FILE, cpus: str = ""
     ) -> None:
         self.folder = folder
+        self.text = file.read_text()
         self.confine = ["taskset", "--cpu-list", cpus] if cpus else []
         self.seated: dict[str, str] = {}
         self.starter = ThreadPoolExecutor(1)

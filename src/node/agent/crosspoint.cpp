@@ -24,8 +24,8 @@ void hold_pick(Timeline& timeline, SalvoKey key, PlantTime time, FrameNumber fra
   if (take == timeline.takes.end() || !take->is_open()) return;
   take->early = true;
   take->late = false;
-  if (frame <= take->place) take->instant = time;
-  bring_forward(timeline, take->entry, time, frame, [&](Take& earlier) { earlier.instant = time; });
+  take->instant = time;
+  bring_forward(timeline, take->entry, time, frame, [](Take&) {});
 }
 
 }  // namespace
@@ -41,7 +41,7 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   if (timeline.revision <= timeline_.revision) return;
   for (const Take& held : std::span(timeline_.takes.data(), runs_.size())) {
     if (held.is_open() && held.instant != PlantTime{})
-      hold_pick(timeline, held.key, held.instant, held.place);
+      hold_pick(timeline, held.key, held.instant, held.frame);
   }
   replace_timeline(std::move(timeline), now);
 }
@@ -305,6 +305,18 @@ bool Crosspoint::awaits_take(FrameNumber frame) {
   return !has_first_try(frame) && std::ranges::count(hints_, frame, &Hint::rescued) != 0;
 }
 
+// A pick comes the same way as the media. If only some flows are overdue, their sources are late instead.
+bool Crosspoint::may_miss_pick(FrameNumber frame) const {
+  const auto may_be_picked = [&](const Take& take) {
+    return take.awaits_pick() && !take.alone && soonest(take) <= frame && frame < take.frame;
+  };
+  const auto count = [&](bool overdue) {
+    return std::ranges::count(holds_, overdue, [&](const Hold& held) { return media_.is_overdue(held.flow); });
+  };
+  return std::ranges::any_of(std::span(timeline_.takes.data(), runs_.size()), may_be_picked) && count(true) > 0 &&
+         count(false) == 0;
+}
+
 bool Crosspoint::lacks_media(FrameNumber frame) { return has_first_try(frame) && !prepare_cut(frame, true); }
 
 // A source that has made a take miss once is not waited for again.
@@ -323,6 +335,8 @@ bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
   if (has_fired(take) || named.yields) return false;
   if (SABOTAGED("fire-late")) return named.frame <= frame;
   if (named.frame > frame || named.late || runs_[take].state != TakeState::accepted) return false;
+  // A pick that this node lacks may have let a later take replace it, and its client may have been told so.
+  if (named.awaits_pick() && !named.alone && is_covered(timeline_, named, std::mem_fn(&Take::is_open))) return false;
   return named.frame == named.place || !superseded(take, frame + 1);
 }
 

@@ -23,8 +23,13 @@ void OpenSalvos::note(PlantTime now, const Crosspoint& crosspoint, Revision had,
   }
 }
 
-// Once it has told one leader that it holds no pick, it takes none from an earlier leader.
 void OpenSalvos::on_pick(const pb::Pick& pick) {
+  for (const pb::Pick& later : pick.passed_by()) take_pick(later);
+  take_pick(pick);
+}
+
+// Once it has told one leader that it holds no pick, it takes none from an earlier leader.
+void OpenSalvos::take_pick(const pb::Pick& pick) {
   const auto salvo = std::ranges::find(salvos_, pick.key(), &Salvo::key);
   if (salvo == salvos_.end() || pick.term() < salvo->word.term()) return;
   if (pick.time() == 0) salvo->pause = 0ns;
@@ -51,7 +56,7 @@ bool OpenSalvos::has_media(Salvo& salvo) const {
   for (; salvo.secured < salvo.destinations.size(); ++salvo.secured) {
     const DestinationId id = salvo.destinations[salvo.secured];
     const Take* take = crosspoints_(id).find_open(salvo.key);
-    if (take == nullptr || !take->awaits_pick()) continue;
+    if (take == nullptr || !take->awaits_pick() || take->place < take->frame) continue;
     const FrameNumber frame = std::max(crosspoints_(id).soonest(*take), media_.next_frame(id));
     for (const FlowId flow : whole_flows(take->flows)) {
       if (!is_flow(flow) || media_.is_secure(id, flow, frame)) continue;
@@ -71,9 +76,10 @@ std::optional<PlantTime> OpenSalvos::taken_until(const Salvo& salvo) const {
     const Take* own = crosspoints_(id).find_open(salvo.key);
     if (own == nullptr) continue;
     // One that a later take has taken over has not been watched for its media, so it must not come sooner.
-    FrameNumber first = own->early ? own->frame : media_.next_frame(id);
+    const bool is_passed = own->place < own->frame;
+    FrameNumber first = is_passed ? own->place : media_.next_frame(id);
     for (const Take& earlier : std::span(crosspoints_(id).timeline().takes.data(), own)) {
-      if (!earlier.immediate || own->early) continue;
+      if (!earlier.immediate || is_passed) continue;
       Flows left = earlier.flows;
       strike_out(left, own->flows);
       if (earlier.awaits_pick() && !keeps_all(left)) return std::nullopt;
@@ -89,7 +95,7 @@ bool OpenSalvos::is_whole(const Salvo& salvo, PlantTime time) const {
   return std::ranges::all_of(salvo.destinations, [&](DestinationId id) {
     const Take* take = crosspoints_(id).find_open(salvo.key);
     const FrameNumber frame = first_due(plant_->destinations[id], time);
-    return take == nullptr || !take->awaits_pick() || frame > media_.next_frame(id) ||
+    return take == nullptr || take->place < take->frame || frame > media_.next_frame(id) ||
            std::ranges::all_of(whole_flows(take->flows), [&](FlowId flow) {
              return !is_flow(flow) || media_.complete(id, flow, frame);
            });

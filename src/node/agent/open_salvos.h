@@ -52,6 +52,7 @@ class OpenSalvos {
     Nanos pause{0};  // from then until it says it again
   };
 
+  void take_pick(const pb::Pick& pick);
   bool has_media(Salvo& salvo) const;
   std::optional<PlantTime> taken_until(const Salvo& salvo) const;
   bool is_whole(const Salvo& salvo, PlantTime time) const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 
 #include "control/salvo.h"
 #include "control/timeline.h"
@@ -27,11 +28,22 @@ class Claims {
   // concerns all of its user's takes and locks. A request that must be read again concerns its replica's too.
   bool block(const SalvoRequest& request, ProcessId via) const;
   bool have_edit_of(const SalvoRequest& request) const;  // the same, counting only locks and other edits
+  // The routes that an accepted request goes ahead of, which are then replaced.
+  std::vector<std::pair<SalvoKey, DestinationId>> passed_by(const SalvoRequest& request, const SalvoResult& result) const;
   bool have_salvo(SalvoKey key) const { return concerns_.contains(key); }
   bool await_node() const { return await_node_; }
   std::size_t routes() const { return routes_; }
 
  private:
+  // A route of a salvo that requires all, and waits for a node.
+  struct Passable {
+    SalvoKey key = 0;
+    Flows flows;
+  };
+
+  bool cannot_pass(const SalvoRequest& request) const;
+
+  std::multimap<DestinationId, Passable> passable_;
   boost::unordered_flat_set<std::uint64_t> concerns_;
   boost::unordered_flat_set<std::uint64_t> edited_;  // those of edits
   boost::unordered_flat_set<std::uint64_t> users_;

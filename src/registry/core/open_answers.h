@@ -10,11 +10,11 @@ class OpenAnswers {
  public:
   explicit OpenAnswers(const Context& context) : context_(context) {}
 
-  // Calls `done(answer())`, at once unless that salvo is open.
+  // Calls `done(answer())`, at once unless that salvo is open, and `reassure` until then.
   void add(const std::string& id, SteadyTime deadline, const SalvoCallback& done,
-           const std::function<SharedResult()>& answer) {
+           const std::function<SharedResult()>& answer, const std::function<void()>& reassure = {}) {
     if (!is_open(id)) return done(answer());
-    waiting_.push_back({id, deadline, done, answer});
+    waiting_.push_back({id, deadline, done, answer, reassure});
   }
 
   void answer_those_due() {
@@ -24,6 +24,7 @@ class OpenAnswers {
       } else if (context_.steady() >= each.deadline) {
         each.done(no_answer(each.id));
       } else {
+        if (each.reassure && context_.log->leader()) each.reassure();
         waiting_.push_back(std::move(each));
       }
     }
@@ -37,18 +38,24 @@ class OpenAnswers {
     SteadyTime deadline;
     SalvoCallback done;
     std::function<SharedResult()> answer;
+    std::function<void()> reassure;
   };
 
-  // One entry closes all its takes, so any one will tell.
+  // After a change of leader, a later salvo may yet turn out to have been picked for a sooner frame. It would then
+  // have replaced a route of this one.
   bool is_open(const std::string& id) const {
     const auto salvo = context_.state.history().record(digest(id));
     if (!salvo) return false;
-    for (const RouteResult& route : salvo->result.routes) {
-      if (!is_pending(route.state) || route.destination >= context_.state.destinations()) continue;
-      if (const Take* take = context_.state.timeline(route.destination).find(salvo->entry, route.frame))
-        return take->is_open();
-    }
-    return false;
+    const auto leaves_it_open = [&](const Take& take) {
+      return take.is_open() && (take.entry == salvo->entry || (take.entry > salvo->entry && take.opens < salvo->result.time));
+    };
+    return std::ranges::any_of(salvo->result.routes, [&](const RouteResult& route) {
+      if (!is_pending(route.state) || route.destination >= context_.state.destinations()) return false;
+      const Timeline& timeline = context_.state.timeline(route.destination);
+      const Take* own = timeline.find(salvo->entry, route.frame);
+      return own != nullptr && own->immediate &&
+             std::any_of(own, timeline.takes.data() + timeline.takes.size(), leaves_it_open);
+    });
   }
 
   const Context& context_;

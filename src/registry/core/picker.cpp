@@ -7,9 +7,12 @@
 namespace fabric::registry {
 namespace {
 
+using Picked = pb::AmendEntry::Picked;
+
 // A pick is put off by a frame while that would spare this share of salvos a miss (journal/picking.md).
-constexpr double kWorthAFrame = 0.03;
-constexpr int kMostFramesPutOff = 2;  // as for a slow node's forecast
+double knob(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; }
+const double kWorthAFrame = knob("WORTH", 0.03);
+const int kMostFramesPutOff = knob("MOST", 2);  // as for a slow node's forecast
 
 }  // namespace
 
@@ -23,15 +26,19 @@ void pass_on_pick(Context& context, const pb::Pick& pick) {
   }
 }
 
-Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone) {
+Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone, Revision entry) {
   forget(key);
-  Salvo& salvo = salvos_[key] = {.opens = opens, .bound = result.time, .alone = alone};
+  Salvo& salvo = salvos_[key] = {.opens = opens, .bound = result.time, .alone = alone, .turn = entry};
+  turns_ = std::max(turns_, entry);
   for (const RouteResult& route : result.routes) {
     if (!is_pending(route.state) || route.destination == kNoDestination) continue;
     salvo.parties[context_.plant.destinations[route.destination].node].destinations.push_back(
         route.destination);
-    Open& open = open_[route.destination];
-    open = {open.salvos + 1, std::max(open.bound, result.time)};
+    open_[route.destination].push_back(key);
+    for (const Take& take : context_.state.timeline(route.destination).takes) {
+      if (take.immediate && !take.is_open() && take.entry < entry && take.place <= route.frame)
+        salvo.after = std::max(salvo.after, due_at(context_.plant.destinations[route.destination], take.place - 1) + 1ns);
+    }
   }
   Nanos way{0};
   for (const auto& [node, party] : salvo.parties) way = std::max(way, way_to(node));
@@ -44,7 +51,7 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
 }
 
 void Picker::begin(const Plan& plan, PlantTime forecast) {
-  Salvo& salvo = add(digest(plan.result.id), plan.result, plan.opens, plan.alone);
+  Salvo& salvo = add(digest(plan.result.id), plan.result, plan.opens, plan.alone, turns_ + 1);
   salvo.own = true;
   salvo.forecast = forecast;
   salvo.entry_at = decode_time(plan.forecast.entry_at());
@@ -62,7 +69,7 @@ void Picker::find_all() {
         continue;
       const auto record = context_.state.history().record(take.key);
       if (!record) continue;
-      Salvo& salvo = add(take.key, record->result, take.opens, take.alone);
+      Salvo& salvo = add(take.key, record->result, take.opens, take.alone, take.entry);
       salvo.last_call = std::max(salvo.last_call, context_.steady() + 2 * timing::kLastCall +
                                                       2 * context_.transit.to_farthest_node(context_.self));
       tell(take.key, salvo);
@@ -70,17 +77,19 @@ void Picker::find_all() {
   }
 }
 
-void Picker::release(Salvo& salvo) {
+void Picker::release(SalvoKey key, Salvo& salvo) {
   if (std::exchange(salvo.closed, true)) return;
   for (const auto& [node, party] : salvo.parties) {
     for (const DestinationId id : party.destinations) {
-      if (--open_[id].salvos == 0) open_.erase(id);
+      auto& keys = open_[id];
+      keys.erase(std::ranges::find(keys, key));
+      if (keys.empty()) open_.erase(id);
     }
   }
 }
 
 void Picker::forget(SalvoKey key) {
-  if (auto found = salvos_.extract(key)) release(found.mapped());
+  if (auto found = salvos_.extract(key)) release(key, found.mapped());
 }
 
 void Picker::on_deposed() {
@@ -93,10 +102,23 @@ PlantTime Picker::last_bound(const SalvoRequest& request) {
   find_all();
   PlantTime last;
   for (std::size_t i = 0; !open_.empty() && i < request.routes.size(); ++i) {
-    if (const auto open = open_.find(request.routes[i].destination); open != open_.end())
-      last = std::max(last, open->second.bound);
+    const auto open = open_.find(request.routes[i].destination);
+    if (open == open_.end()) continue;
+    for (const SalvoKey key : open->second) last = std::max(last, salvos_.at(key).bound);
   }
   return last;
+}
+
+bool Picker::may_pass(const SalvoRequest& cue) {
+  find_all();
+  const auto may_be_sooner = [&](SalvoKey key) {
+    const Salvo& salvo = salvos_.at(key);
+    return salvo.alone && !salvo.picked && *cue.frame <= frame_from(salvo.bound, context_.plant.house_rate);
+  };
+  return !open_.empty() && std::ranges::any_of(cue.routes, [&](const RouteRequest& route) {
+    const auto open = open_.find(route.destination);
+    return open != open_.end() && std::ranges::any_of(open->second, may_be_sooner);
+  });
 }
 
 void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
@@ -108,25 +130,36 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
   if (salvo.picked) return;
   const PlantTime held = decode_time(ready.picked());
   const bool holds_pick = salvo.opens <= held && held <= salvo.bound;
-  if (!holds_pick && ready.term() != term_) return send(node, key, {});
+  if (!holds_pick && ready.term() != term_) {
+    pb::Control question = word_of(key, salvo);
+    return context_.channel.send_urgent(node, question);
+  }
   if (!std::exchange(party.ready, true)) {
     const PlantTime now = context_.time();
     score_forecast(context_, salvo.forecast, node, ready);
-    salvo.written = std::max(salvo.written, decode_time(ready.written()));
+    if (getenv("PICKLOG")) salvo.forecast = salvo.forecast > now + 1h || std::ranges::count_if(salvo.parties, [](auto& e){return e.second.ready;}) < std::ssize(salvo.parties) ? salvo.forecast : decode_time(ready.sent());
+    if (const PlantTime written = decode_time(ready.written()); written > salvo.written)
+      std::tie(salvo.written, salvo.writer) = std::pair(written, node);
     // A stall may have held up the entry, or the answer. What both had is distance.
     const Nanos back =
         now - decode_time(ready.sent()) - context_.transit.between(context_.self, node).value_or(0ns);
     party.detour = std::min(decode_time(ready.asked()) - salvo.entry_at, back);
   }
-  holds_pick ? name(key, salvo, held, !salvo.alone) : decide(key, salvo);
+  holds_pick ? name(key, salvo, {held, Picked::NODE, node}, !salvo.alone) : decide(key, salvo);
 }
 
-// Only the leader that proposed it knows that a silent node holds no pick.
+// Only the leader that proposed it knows that a silent node holds no pick. And only a node's word lets a take
+// pass an earlier one.
+bool Picker::is_awaited(const Salvo& salvo, ProcessId node) const {
+  const Party& party = salvo.parties.at(node);
+  const auto follows_open = [&](DestinationId id) { return salvos_.at(open_.at(id).front()).turn < salvo.turn; };
+  return !party.ready && (!salvo.own || !is_past_waiting_for(context_, node) ||
+                          std::ranges::any_of(party.destinations, follows_open));
+}
+
 void Picker::decide(SalvoKey key, Salvo& salvo) {
-  const auto is_awaited = [&](const auto& each) {
-    return !each.second.ready && !(salvo.own && is_past_waiting_for(context_, each.first));
-  };
-  if (!salvo.alone && std::ranges::none_of(salvo.parties, is_awaited)) {
+  const auto awaited = std::ranges::find_if(salvo.parties, [&](const auto& each) { return is_awaited(salvo, each.first); });
+  if (!salvo.alone && awaited == salvo.parties.end()) {
     name(key, salvo, soonest(salvo), true);
   } else if (context_.steady() >= salvo.last_call && salvo.alone && !std::exchange(salvo.asked_again, true)) {
     // Its word may have come while this leader could not act, and its repeats have grown rare.
@@ -134,7 +167,7 @@ void Picker::decide(SalvoKey key, Salvo& salvo) {
     for (const auto& [node, party] : salvo.parties) salvo.last_call += 2 * way_to(node);
     tell(key, salvo);
   } else if (context_.steady() >= salvo.last_call) {
-    name(key, salvo, salvo.bound, salvo.own);
+    name(key, salvo, {salvo.bound, Picked::BOUND, awaited == salvo.parties.end() ? context_.self : awaited->first}, salvo.own);
   }
 }
 
@@ -156,39 +189,83 @@ Nanos Picker::way_to(ProcessId node) const {
 }
 
 // The pick is all that is still to come, so the margin is for that alone, and for these nodes alone.
-PlantTime Picker::soonest(const Salvo& salvo) const {
+Picker::Choice Picker::soonest(const Salvo& salvo) const {
   const Plant& plant = context_.plant;
   const Nanos period = frame_period(plant.house_rate);
   const PlantTime now = context_.time_after_work();
-  PlantTime time = std::max(salvo.opens, salvo.written + 1ns);
+  Choice choice{now, Picked::WAY, context_.self};
+  const auto wait_for = [&](Choice other) {
+    other.time = frame_start(frame_from(other.time, plant.house_rate), plant.house_rate);
+    if (other.time > choice.time) choice = other;
+  };
   std::vector<std::pair<ProcessId, PlantTime>> reached;
   for (const auto& [node, party] : salvo.parties) {
     if (!party.ready) continue;
     const Nanos delay = std::max(context_.lateness.of_node(context_.steady(), node).delay, party.detour);
     reached.emplace_back(node, now + way_to(node) + delay);
+    PlantTime time = now;
     for (const DestinationId id : party.destinations)
       time = std::max(time, instant_for(plant.destinations[id], reached.back().second));
+    wait_for({time, Picked::WAY, node});
   }
-  FrameNumber frame = frame_from(std::max(time, now), plant.house_rate);
-  for (int put_off = 0; put_off < kMostFramesPutOff; ++put_off, ++frame) {
+  wait_for({salvo.written + 1ns, Picked::WRITTEN, salvo.writer});
+  wait_for({std::max({salvo.opens, salvo.after, now}), Picked::ORDER, context_.self});
+  for (int put_off = 0; put_off < kMostFramesPutOff; ++put_off) {
     // The nodes of one host are held up together, and only half of a round trip is on the way to them.
     std::map<std::pair<std::string_view, std::string_view>, std::pair<double, int>> hosts;
+    std::pair<double, ProcessId> worst;
     for (const auto& [node, at] : reached) {
       const Destination& one = plant.destinations[salvo.parties.at(node).destinations.front()];
-      const Nanos in_hand = due_at(one, first_due(one, frame_start(frame, plant.house_rate))) - at;
+      const Nanos in_hand = due_at(one, first_due(one, choice.time)) - at;
+      const double share = context_.lateness.share_held_up(node, in_hand, in_hand + period) / 2;
       auto& [shares, nodes] = hosts[{plant.processes[node].site, plant.processes[node].host}];
-      shares += context_.lateness.share_held_up(node, in_hand, in_hand + period) / 2;
+      shares += share;
       ++nodes;
+      worst = std::max(worst, {share, node});
     }
     double spared = 0;
     for (const auto& [name, host] : hosts) spared += host.first / host.second;
     if (spared < kWorthAFrame) break;
+    wait_for({choice.time + 1ns, Picked::HOLD_UPS, worst.second});
   }
-  return std::min(frame_start(frame, plant.house_rate), salvo.bound);
+  choice.time = std::min(choice.time, salvo.bound);
+  return choice;
+}
+
+// The soonest instant that a node which was not heard may hold. If the salvo had a later one, that node's route
+// could turn out to have cut before it. But it must keep its place behind the takes before it.
+PlantTime Picker::soonest_unheard(SalvoKey key, const Salvo& salvo) const {
+  PlantTime time = salvo.opens;
+  for (const auto& [node, party] : salvo.parties) {
+    for (const DestinationId id : party.destinations) {
+      for (const Take& take : context_.state.timeline(id).takes) {
+        if (take.key == key) break;
+        time = std::max(time, due_at(context_.plant.destinations[id], take.place - (take.immediate ? 1 : 0)) + 1ns);
+      }
+    }
+  }
+  const Rate house = context_.plant.house_rate;
+  return std::min(frame_start(frame_from(time, house), house), salvo.bound);
+}
+
+// Of two open salvos for one destination, the later must not be picked for a sooner frame once the other has
+// its own. If the later is picked first, it replaces that route.
+void Picker::keep_order(SalvoKey key, const Salvo& salvo) {
+  for (const auto& [node, party] : salvo.parties) {
+    frames_.note_picked(party.destinations, *salvo.picked);
+    for (const DestinationId id : party.destinations) {
+      for (const SalvoKey other_key : open_.at(id)) {
+        Salvo& other = salvos_.at(other_key);
+        if (other.turn > salvo.turn) other.after = std::max(other.after, *salvo.picked);
+        if (other.turn < salvo.turn && !other.picked) other.passed_by[key] = *salvo.picked;
+      }
+    }
+  }
 }
 
 // A leader that leads again has applied all that it proposed, so it cannot pick twice.
-void Picker::name(SalvoKey key, Salvo& salvo, PlantTime time, bool tells_nodes) {
+void Picker::name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes) {
+  const PlantTime time = choice.time;
   // A bound that some nodes would hear of too late goes by the log alone, whose replicas then vouch for it.
   const auto is_reached = [&](const auto& each) {
     return context_.time_after_work() + way_to(each.first) < time;
@@ -197,9 +274,20 @@ void Picker::name(SalvoKey key, Salvo& salvo, PlantTime time, bool tells_nodes) 
   pb::Entry entry;
   if (!tells_nodes && !salvo.alone) entry.set_reach_by(epoch_ns(time - timing::kLastChance));
   entry.mutable_amend()->set_key(key);
-  pb::AmendEntry::Picked& picked = *entry.mutable_amend()->mutable_picked();
+  Picked& picked = *entry.mutable_amend()->mutable_picked();
   picked.set_frame(frame_from(time, context_.plant.house_rate).value);
   picked.set_time(epoch_ns(time));
+  picked.set_holds_back_later(salvo.own && !salvo.called_off);
+  picked.set_made(epoch_ns(context_.time()));
+  picked.set_cause(choice.cause);
+  picked.set_node(choice.node);
+  if (choice.cause == Picked::BOUND && (salvo.alone || !salvo.own)) {
+    const PlantTime unheard = soonest_unheard(key, salvo);
+    picked.set_soonest_time(epoch_ns(unheard));
+    picked.set_soonest_frame(frame_from(unheard, context_.plant.house_rate).value);
+  }
+  if (getenv("PICKLOG") && salvo.parties.size() >= knob("PICKLOG", 0))
+    fmt::print(stderr, "PICK {} {} {} {:.1f} {:.1f}\n", salvo.parties.size(), int(choice.cause), context_.plant.processes[choice.node].name, (context_.time() - salvo.forecast).count() / 1e6, (time - context_.time()).count() / 1e6);
   const bool has_waited = !salvo.called_off && (salvo.own || time == salvo.bound);
   for (const auto& [node, party] : salvo.parties) {
     for (std::size_t i = 0; has_waited && !party.ready && i < party.destinations.size(); ++i) {
@@ -209,36 +297,35 @@ void Picker::name(SalvoKey key, Salvo& salvo, PlantTime time, bool tells_nodes) 
     }
   }
   const auto close = [this, key] {
-    if (const auto found = salvos_.find(key); found != salvos_.end()) release(found->second);
+    if (const auto found = salvos_.find(key); found != salvos_.end()) release(key, found->second);
     on_closed_();
   };
   if (!proposals_.propose(entry, close)) return;
   salvo.picked = time;
   if (tells_nodes) tell(key, salvo);
-  for (const auto& [node, party] : salvo.parties) {
-    if (!salvo.called_off) frames_.note_picked(party.destinations, time);
-  }
+  if (!salvo.called_off && !salvo.closed) keep_order(key, salvo);
 }
 
 // The followers first, so that all the nodes hear of it if any does.
 void Picker::tell(SalvoKey key, const Salvo& salvo) {
-  std::vector<ProcessId> nodes;
-  for (const auto& [node, party] : salvo.parties) nodes.push_back(node);
-  const PlantTime time = salvo.picked.value_or(PlantTime{});
+  pb::Control message = word_of(key, salvo);
+  for (const auto& [node, party] : salvo.parties) message.mutable_pick()->add_nodes(node);
   for (const ProcessId follower : context_.plant.replicas) {
-    if (follower != context_.self) send(follower, key, time, nodes);
+    if (follower != context_.self) context_.channel.send_urgent(follower, message);
   }
-  for (const ProcessId node : nodes) send(node, key, time);
+  pass_on_pick(context_, message.pick());
 }
 
-void Picker::send(ProcessId to, SalvoKey key, PlantTime time, std::span<const ProcessId> nodes) {
+pb::Control Picker::word_of(SalvoKey key, const Salvo& salvo) const {
+  const auto fill = [&](pb::Pick& pick, SalvoKey of, PlantTime time) {
+    pick.set_key(of);
+    pick.set_term(term_);
+    pick.set_time(epoch_ns(time));
+  };
   pb::Control message;
-  pb::Pick& pick = *message.mutable_pick();
-  pick.set_key(key);
-  pick.set_term(term_);
-  pick.set_time(epoch_ns(time));
-  pick.mutable_nodes()->Add(nodes.begin(), nodes.end());
-  context_.channel.send_urgent(to, message);
+  fill(*message.mutable_pick(), key, salvo.picked.value_or(PlantTime{}));
+  for (const auto& [later, time] : salvo.passed_by) fill(*message.mutable_pick()->add_passed_by(), later, time);
+  return message;
 }
 
 bool Picker::call_off(SalvoKey key) {
@@ -248,7 +335,7 @@ bool Picker::call_off(SalvoKey key) {
   Salvo& salvo = found->second;
   if (salvo.own && !salvo.alone && !salvo.picked) {
     salvo.called_off = true;
-    name(key, salvo, salvo.bound, false);
+    name(key, salvo, {salvo.bound, Picked::BOUND, context_.self}, false);
     salvo.called_off = salvo.picked.has_value();
   }
   return salvo.called_off;

@@ -27,6 +27,9 @@ class Picker {
   PlantTime last_bound(const SalvoRequest& request);
   bool concerns(const SalvoRequest& request) { return last_bound(request) != PlantTime{}; }
 
+  // Whether a lone node may already have picked a frame before that cue's, of which the log would then not know.
+  bool may_pass(const SalvoRequest& cue);
+
   void on_ready(ProcessId node, const pb::Ready& ready);
 
   // For a cancel. Gives the salvo its bound, if no node can hold a pick. Returns false if one may.
@@ -46,38 +49,47 @@ class Picker {
     PlantTime opens;
     PlantTime bound;
     bool alone = false;
+    std::uint64_t turn = 0;  // its place in the log's order
     bool own = false;  // this leader proposed it, so no other has picked
     PlantTime forecast = PlantTime::max();
     PlantTime entry_at = PlantTime::max();  // as in its Forecast
     boost::container::flat_map<ProcessId, Party> parties;
     PlantTime written;  // the latest of its nodes'
+    ProcessId writer = 0;
+    PlantTime after;  // it must not come before the takes that were asked for before it
+    std::map<SalvoKey, PlantTime> passed_by;  // later salvos for its destinations that were picked first
     SteadyTime last_call;
     std::optional<PlantTime> picked;
     bool asked_again = false;  // its lone node
     bool called_off = false;
     bool closed = false;
   };
-  struct Open {
-    int salvos = 0;
-    PlantTime bound;
+  struct Choice {
+    PlantTime time;
+    pb::AmendEntry::Picked::Cause cause = pb::AmendEntry::Picked::BOUND;
+    ProcessId node = 0;
   };
 
   void find_all();
-  Salvo& add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone);
-  void release(Salvo& salvo);
+  Salvo& add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone, Revision entry);
+  void release(SalvoKey key, Salvo& salvo);
   void decide(SalvoKey key, Salvo& salvo);
   Nanos way_to(ProcessId node) const;
-  PlantTime soonest(const Salvo& salvo) const;
-  void name(SalvoKey key, Salvo& salvo, PlantTime time, bool tells_nodes);
+  bool is_awaited(const Salvo& salvo, ProcessId node) const;
+  Choice soonest(const Salvo& salvo) const;
+  PlantTime soonest_unheard(SalvoKey key, const Salvo& salvo) const;
+  void name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes);
+  void keep_order(SalvoKey key, const Salvo& salvo);
   void tell(SalvoKey key, const Salvo& salvo);
-  void send(ProcessId to, SalvoKey key, PlantTime time, std::span<const ProcessId> nodes = {});
+  pb::Control word_of(SalvoKey key, const Salvo& salvo) const;
 
   Context& context_;
   CutScheduler& frames_;
   Proposals& proposals_;
   std::function<void()> on_closed_;
   std::map<SalvoKey, Salvo> salvos_;  // each until its frame has passed
-  boost::unordered_flat_map<DestinationId, Open> open_;
+  boost::unordered_flat_map<DestinationId, boost::container::small_vector<SalvoKey, 2>> open_;  // until closed
+  std::uint64_t turns_ = 0;
   log::Term term_ = 0;
   bool knows_all_ = false;
 };

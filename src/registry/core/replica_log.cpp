@@ -30,6 +30,8 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   recorder->expect_entry(*entry, context.state);
   const std::vector<DestinationId> changed = context.state.apply(*entry);
   recorder->on_entry();
+  if (!entry->salvo().passed().empty())
+    context.passings.note(context.steady(), digest(entry->salvo().result().id()), entry->salvo());
   if (in_service_ && !context.same_plant()) follow_edition();
   if (context.annex != nullptr) {
     context.annex->apply({*entry, context.state.revision(), changed,
@@ -57,6 +59,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
     if (entry->has_salvo()) rush_.note(context.steady(), changed.size());
     chronicle.on_entry(dated_, *entry, context.state);
     if (entry->salvo().immediate()) phases.note_stored(context.time(), digest(entry->salvo().result().id()));
+    if (entry->amend().has_picked()) phases.note_picked(entry->amend().key(), entry->amend().picked());
     if (context.state.drains()->revision == context.state.revision())
       probe(entry->salvo().result().subject());
     if (entry->has_adopt()) probe(entry->adopt().node());  // its report fetches its routes

@@ -4,7 +4,6 @@
 
 #include "control/codec.h"
 #include "control/digest.h"
-#include "control/hedging.h"
 #include "registry/core/timing.h"
 #include "registry/planning/intents.h"
 
@@ -63,17 +62,6 @@ void RequestForwarder::add(OpenRequest request) {
   const auto leader = quorum_.known_leader();
   if (leader && (leader == all_sent_to_ || waiting_.size() == 1)) return forward(kept, *leader);
   next_survey_ = {};  // earlier requests go first
-}
-
-// Only while no other replica could answer sooner. A client of one that is cut off, or whose disk is slow,
-// does well to ask another.
-void RequestForwarder::tell_client(Waiting& waiting) {
-  const auto& on_queued = waiting.request().patience.on_queued;
-  const Nanos age = context_.steady() - waiting.came;
-  if (!on_queued || age < hedging::next_word(waiting.told_at) || !context_.log->is_prompt(context_.now))
-    return;
-  waiting.told_at = age;
-  on_queued();
 }
 
 void RequestForwarder::give_turn(Waiting& waiting) {
@@ -175,7 +163,7 @@ std::vector<OpenRequest> RequestForwarder::survey() {
       ended.push_back(take(at));
       continue;
     }
-    if (leader) tell_client(waiting);
+    if (leader) waiting.reassure(context_);
     if (leader && waiting.turn != 0 && (waiting.sent_to != leader || now >= waiting.next_try)) {
       due.push_back(&waiting);
     } else if (!leader) {

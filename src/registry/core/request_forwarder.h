@@ -4,6 +4,7 @@
 #include "control/contacts.h"
 #include "registry/core/leader.h"
 #include "registry/core/quorum_contact.h"
+#include "registry/core/reassurance.h"
 #include "registry/core/route_budget.h"
 
 namespace fabric::registry {
@@ -15,9 +16,11 @@ struct OpenRequest {
   std::optional<log::Replica> sent_to;
   bool has_hinted = false;
   Nanos held_for{0};  // by the route budget
+  Reassurance reassurance = {};
 
   const SalvoRequest& request() const { return *forwarded.request; }
   SteadyTime deadline() const { return forwarded.expires; }
+  void reassure(const Context& context) { reassurance.offer(context, request().patience, came); }
 };
 
 class RequestForwarder {
@@ -57,12 +60,10 @@ class RequestForwarder {
   struct Waiting : OpenRequest {
     std::uint64_t turn = 0;  // none while it is held
     SteadyTime next_try;
-    Nanos told_at{0};  // its age when its client was last told that it is queued
   };
   using ByKey = std::multimap<SalvoKey, Waiting>;
 
   bool is_cue_behind_held(const SalvoRequest& request) const;
-  void tell_client(Waiting& waiting);
   void give_turn(Waiting& waiting);
   void release(SteadyTime until);
   void forward(Waiting& waiting, log::Replica leader);

@@ -70,6 +70,7 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
   // Only an open take can keep its turn behind one whose frame is not yet known.
   const bool follows_open = !forwarded.request->frame && picker_.concerns(*forwarded.request);
   if (follows_open && !may_open(*forwarded.request)) return wait(node);
+  if (forwarded.request->frame && picker_.may_pass(*forwarded.request)) return wait(node);
   if (!std::exchange(knows_backfill_, true)) book_earlier_backfill(context_);
   const std::optional<Armed> armed = arming_.finish(forwarded.request);
   const bool falls_short =
@@ -85,6 +86,7 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
       under_way_.release(*forwarded.request, again);
     }
   }
+  plan.passed = ahead.passed_by(*forwarded.request, plan.result);
   if (verb_of(forwarded.request->intent) == Verb::undo) {
     plan.undecided = plan.undecided || std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
                        return passes_scheduled_take(context_, route);
@@ -95,7 +97,7 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
     return wait(under_way_.is_locking_any() ? entry : node);
   }
   if (!armed && can_open(*forwarded.request, plan) &&
-      (follows_open || (plan.armable && !plan.flooded && plan.wide) ||
+      (follows_open || (plan.armable && !plan.flooded && (plan.wide || context_.plant.pick_frames)) ||
        should_arm(*forwarded.request, plan))) {
     propose_open(forwarded, std::move(plan));
     return std::nullopt;
@@ -183,6 +185,21 @@ bool TakeProposer::can_open(const SalvoRequest& request, const Plan& plan) {
          !forces_absent_source(request, plan);
 }
 
+// A node may pick for itself only where that changes no order, since its word may never come.
+bool TakeProposer::may_pass_cue(const Plan& plan) const {
+  const auto is_near_cue = [&](const Plan& other) {
+    return other.result.verb <= Verb::fire && other.forecast.routes() == 0 && plan.opens <= other.result.time &&
+           other.result.time <= plan.result.time;
+  };
+  return proposals_.any_plan(is_near_cue) || std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
+    if (route.state != TakeState::accepted) return false;
+    const FrameNumber first = first_due(context_.plant.destinations[route.destination], plan.opens);
+    return std::ranges::any_of(context_.state.timeline(route.destination).takes, [&](const Take& take) {
+      return !take.immediate && first <= take.place && take.place <= route.frame;
+    });
+  });
+}
+
 // The entry seconds any hints, since its nodes fetch as soon as they have it.
 void TakeProposer::propose_open(const ForwardedRequest& forwarded, Plan plan) {
   const SalvoRequest& request = *forwarded.request;
@@ -197,6 +214,7 @@ void TakeProposer::propose_open(const ForwardedRequest& forwarded, Plan plan) {
   publisher_.revoke_hints(plan.result);
   frames_.note_proposed(request, plan, true);
   frames_.open(plan, fetched_for, picker_.last_bound(request));
+  plan.alone = plan.alone && !picker_.concerns(request) && !may_pass_cue(plan);
   picker_.begin(plan, forecast);
   if (!propose(forwarded, std::move(plan), false)) picker_.forget(key);
 }
@@ -231,6 +249,12 @@ bool TakeProposer::propose(const ForwardedRequest& forwarded, Plan plan, bool re
   salvo.set_joins_from(epoch_ns(plan.joins_from));
   salvo.set_opens(epoch_ns(plan.opens));
   salvo.set_alone(plan.alone && plan.opens != PlantTime{});
+  for (const auto& [key, destination] : plan.passed) {
+    pb::TakeReport& passed = *salvo.add_passed();
+    passed.set_key(key);
+    passed.set_destination(destination);
+  }
+  context_.passings.note(context_.steady(), digest(request.id), salvo);
   for (const std::string& order : plan.orders) salvo.add_orders(order);
   for (const pb::ThirdPartyTarget& target : plan.overridden) *salvo.add_third_parties() = target;
   const auto is_spare = [&](FlowId flow) { return is_flow(flow) && context_.plant.is_open_spare(flow); };

@@ -10,6 +10,12 @@ void PhaseBook::note_stored(PlantTime now, SalvoKey key) {
   trim();
 }
 
+void PhaseBook::note_picked(SalvoKey key, const pb::AmendEntry::Picked& picked) {
+  const auto found = salvos_.find(key);
+  if (found != salvos_.end() && picked.made() != 0)
+    found->second.pick = {decode_time(picked.made()), picked.cause(), picked.node()};
+}
+
 void PhaseBook::hear(ProcessId node, const pb::Report& report) {
   for (const pb::Phases& said : report.phases()) {
     const NodePhases row{node, decode_time(said.hint()), decode_time(said.media()),

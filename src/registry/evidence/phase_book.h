@@ -9,6 +9,7 @@
 
 #include "control/control.pb.h"
 #include "control/timeline.h"
+#include "registry/state/stored.pb.h"
 
 namespace fabric::registry {
 
@@ -19,9 +20,17 @@ struct NodePhases {
   PlantTime entry;
 };
 
+// As in its entry.
+struct PickPhase {
+  PlantTime made;
+  pb::AmendEntry::Picked::Cause cause = pb::AmendEntry::Picked::WAY;
+  ProcessId node = 0;
+};
+
 struct SalvoPhases {
   PlantTime stored;  // when this replica applied its entry
   boost::container::small_vector<NodePhases, 1> nodes;
+  PickPhase pick;  // if it was open
   bool is_overdue = false;  // every node in contact has had time to tell
 };
 
@@ -31,6 +40,7 @@ class PhaseBook {
   static constexpr std::size_t kMostRows = 100'000;
 
   void note_stored(PlantTime now, SalvoKey key);
+  void note_picked(SalvoKey key, const pb::AmendEntry::Picked& picked);
   void hear(ProcessId node, const pb::Report& report);
 
   // Nothing if this replica was not in service when it was stored, or has forgotten it.

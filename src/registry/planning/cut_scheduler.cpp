@@ -385,7 +385,7 @@ std::pair<PlantTime, PlantTime> CutScheduler::first_and_last_cut(const Parties& 
 void CutScheduler::name_routes(Plan& plan, const Parties& parties) const {
   for (RouteResult& route : plan.result.routes) {
     if (route.state == TakeState::relayed) route.frame = plan.result.frame;
-    if (route.state != TakeState::accepted && route.state != TakeState::kept) continue;
+    if (!is_one_of(route.state, {TakeState::accepted, TakeState::kept, TakeState::replaced})) continue;
     const Destination& destination = plant_.destinations[route.destination];
     route.frame = first_due(destination, plan.result.time);
     if (route.state != TakeState::accepted) continue;

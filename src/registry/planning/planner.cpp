@@ -201,6 +201,7 @@ void Planner::reject_all(const SalvoRequest& request, Plan& plan, Refusal refusa
                          const std::string& reason) {
   under_way_.release(request, plan);
   plan.orders.clear();
+  plan.passed.clear();
   plan.borrowed.clear();
   plan.overridden.clear();
   plan.result.outcome = Outcome::rejected;

@@ -103,7 +103,7 @@ Hinted Publisher::send_hints(SalvoKey key, const SalvoRequest& request, const Pl
     hint.clear_destinations();
     hint.clear_flows();
     for (std::uint32_t i : group) add_route(hint, request.routes[i]);
-    context_.channel.send(node, message);
+    send_to_node(node, message, true);
   });
   // From its election on: it hints what it holds a round trip before it can plan, and then counts on those.
   if (several && context_.log->leader() == context_.self && !plan.seconding)
@@ -384,7 +384,14 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
   std::ranges::sort(salvos);
   salvos.erase(std::unique(salvos.begin(), salvos.end()), salvos.end());
   for (const SalvoKey key : salvos) add_heading(key, push);
-  context_.channel.send(node, *message);
+  send_to_node(node, *message, heading.has_forecast());
+}
+
+// Where packets are being lost, a stream's resend would cost a take a frame or more. Elsewhere the copies would
+// only be work for the routers and the node, since several replicas send each of these already.
+void Publisher::send_to_node(ProcessId node, pb::Control& message, bool is_awaited) {
+  if (is_awaited && context_.doubts.any_link(context_.steady())) return context_.channel.send_urgent(node, message);
+  context_.channel.send(node, message);
 }
 
 // It is made once for all the nodes of a salvo.

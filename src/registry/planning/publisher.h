@@ -70,6 +70,7 @@ class Publisher {
   bool is_in_touch(ProcessId node) const;
   void send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
             const pb::Push& heading = {});
+  void send_to_node(ProcessId node, pb::Control& message, bool is_awaited);
   void add_heading(SalvoKey key, pb::Push& push);
   const Settings::OfNode& settings_of(ProcessId node) const;
   bool hints_were_late(const pb::Entry& entry);

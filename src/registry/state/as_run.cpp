@@ -76,7 +76,7 @@ void conclude(RouteResult& route, ReportedTake reported) {
     route.aired_from = route.frame;
     for (LevelChange& change : route.levels) change.aired = true;
   }
-  if (reported.state == TakeState::replaced) route.reason = "it never played, since a later take cut first";
+  if (reported.state == TakeState::replaced) route.reason = kReplaced;
   if (reported.state == TakeState::resumed)
     route.reason = "its node restarted and started on it, and cannot tell whether it had cut on its frame";
   if (reported.state == TakeState::unknown)

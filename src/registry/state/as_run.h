@@ -5,6 +5,8 @@
 
 namespace fabric::registry {
 
+inline constexpr const char* kReplaced = "it never played, since a later take cut first";
+
 // Of the takes on this timeline that come before that one. Null if none sets the level.
 const Take* last_to_set(const Timeline& timeline, const Take& before, std::uint32_t level);
 

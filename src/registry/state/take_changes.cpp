@@ -117,26 +117,57 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
   SalvoResult& salvo = record.result;
   const PlantTime time = decode_time(picked.time());
   if (salvo.outcome != Outcome::accepted || time > salvo.time) return;
-  salvo.frame = decode_frame(picked.frame());
-  salvo.time = time;
+  const bool is_sure = picked.soonest_time() == 0;
+  salvo.frame = decode_frame(is_sure ? picked.frame() : picked.soonest_frame());
+  salvo.time = is_sure ? time : decode_time(picked.soonest_time());
   for (RouteResult& route : salvo.routes) {
     if (route.state == TakeState::rejected || route.destination >= schedule_.size()) continue;
     const FrameNumber frame = schedule_.first_due(route.destination, time);
+    const FrameNumber first = schedule_.first_due(route.destination, salvo.time);
+    if (!route.rescheduled) route.frame = is_pending(route.state) ? frame : first;
+    route.rescheduled = route.frame != first;
     change_take(route, record.entry, [&](Timeline& timeline, auto take) {
       take->opens = {};
       take->alone = false;
-      take->early = take->place < frame;
       take->named_by = revision_;
+      take->early = !is_sure;
+      for (auto later = take + 1; picked.holds_back_later() && later != timeline.takes.end(); ++later) {
+        if (later->is_open()) later->opens = std::max(later->opens, time);
+      }
       bring_forward(timeline, record.entry, time, frame,
                     [&](Take& earlier) { earlier.named_by = revision_; });
+      if (!SABOTAGED("silent-takeover")) end_taken_over(route.destination, timeline);
     });
-    if (!route.rescheduled) route.frame = frame;
   }
   for (const pb::Note& warning : picked.warnings()) {
     if (RouteResult* route = drafts_.take(record.key, warning.route());
         route != nullptr && is_pending(route->state))
       route->reason.append(route->reason.empty() ? "" : "; ").append(warning.reason());
   }
+}
+
+// A take whose frame was picked after that of a later one never plays, whatever then becomes of that one. The
+// log says so at once, and so does the first answer. If its frame is not known for sure, its node must tell.
+void TakeChanges::end_taken_over(DestinationId destination, Timeline& timeline) {
+  for (std::size_t i = timeline.takes.size(); i-- > 0;) {
+    const Take& take = timeline.takes[i];
+    if (take.place == take.frame || !take.immediate || take.is_open() || take.early || take.reschedules > 0) continue;
+    const auto is_sooner = [&](const Take& later) { return !later.is_open() && later.frame < take.frame; };
+    if (!is_covered(timeline, take, is_sooner)) continue;
+    RouteResult* route = drafts_.take(take.key, destination, take.route);
+    if (route == nullptr || !is_pending(route->state) || route->rescheduled) continue;
+    route->levels = foresee(timeline, take);
+    conclude(*route, {TakeState::replaced});
+    timeline.takes.erase(timeline.takes.begin() + static_cast<std::ptrdiff_t>(i));
+  }
+}
+
+// A route that was taken for rescheduled may turn out to have cut on its salvo's own frame.
+void TakeChanges::end(SalvoKey key, RouteResult& route, ReportedTake reported) {
+  conclude(route, reported);
+  if (!route.rescheduled || reported.report == nullptr || !reported.report->has_held_frame()) return;
+  const auto salvo = history_.record(key);
+  if (salvo && route.frame == schedule_.first_due(route.destination, salvo->result.time)) route.rescheduled = false;
 }
 
 void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
@@ -154,7 +185,7 @@ void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
   });
   changed_.push_back(destination);
   RouteResult* route = drafts_.take(key, destination);
-  if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, reported);
+  if (route != nullptr && route->state == TakeState::withdrawn) end(key, *route, reported);
 }
 
 // What plays does not change, so a node is told only of a take that it would otherwise go on reporting.
@@ -200,7 +231,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     RouteResult* route = drafts_.take(take.key, destination, take.route);
     if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
     route->levels = level_changes(played, take.flows);
-    conclude(*route, reported);
+    end(take.key, *route, reported);
     if (take.repair && !has_aired(reported.state)) {
       route->reason = reported.state == TakeState::unknown
                           ? "its node restarted on the right sources, and cannot tell whether this had played"

@@ -5,6 +5,7 @@
 #include "registry/state/schedule.h"
 #include "registry/state/settings.h"
 #include "registry/state/stored.pb.h"
+#include "registry/state/take_reports.h"
 
 namespace fabric::registry {
 
@@ -49,6 +50,8 @@ class TakeChanges {
   class Locking;
 
   void pick(const pb::AmendEntry::Picked& picked, Record& record);
+  void end_taken_over(DestinationId destination, Timeline& timeline);
+  void end(SalvoKey key, RouteResult& route, ReportedTake reported);
   void note_aired(DestinationId destination, SalvoKey key);
   // In take_supports.cpp.
   struct Support {

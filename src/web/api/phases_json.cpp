@@ -49,6 +49,13 @@ void write_phases(JsonText& json, const Plant& plant, const SalvoResult& salvo,
   json.open('{');
   write_time("stored_ms", phases.stored);
   write_time("frame_ms", salvo.time);
+  if (const auto& [made, cause, node] = phases.pick; made != PlantTime{} && node < plant.processes.size()) {
+    constexpr std::array<std::string_view, 6> kCauses{"way", "written", "order", "hold_ups", "bound", "node"};
+    json.key("pick").open('{');
+    write_time("made_ms", made);
+    json.key("set_by").plain(kCauses[std::min<std::size_t>(cause, kCauses.size() - 1)]);
+    json.key("node").text(plant.processes[node].name).close('}');
+  }
   // Until then a node that has not spoken may well have been the first.
   if (!parts.empty() && (parts.back().ready() != PlantTime::max() || phases.is_overdue)) {
     json.key("waited_for").open('{').key("node").text(plant.processes[parts.back().had.node].name);

@@ -41,17 +41,30 @@ TEST_F(Hedging, ARequestThatWaitsForANodeIsNotSentAgain) {
   EXPECT_LE(words, 12);
 }
 
-TEST_F(Hedging, KnownIssueATakeOnAHealthyNodeWaitsForNoSalvoThatRequiresAll) {
-  const KnownIssue issue("waited");
+TEST_F(Hedging, ATakeOnAHealthyNodeWaitsForNoSalvoThatRequiresAll) {
   const ProcessId node = process("out2");
-  sim.set_paused(node, true);
-  sim.at(sim.now() + 600ms, [&] { sim.set_paused(node, false); });
-  const SalvoRequest all{
-      .id = "all", .require_all = true, .routes = {route("mon1", "cam2"), route("far1", "cam2")}};
-  on(leader(), [&](LocalTime now) { registry(leader()).submit(now, all, [](const Answer&) {}); });
-  run(50ms);
-  const Answer answer = submit({.id = "single", .routes = {route("mon1", "cam3")}});
-  EXPECT_LT(answer->time - answer->asked, 100ms) << "it waited";
+  for (const bool loses_leader : {false, true}) {
+    const std::string id = loses_leader ? "again" : "first";
+    const ProcessId first = leader();
+    const ProcessId via = follower();
+    sim.set_paused(node, true);
+    sim.at(sim.now() + 600ms, [&] { sim.set_paused(node, false); });
+    const std::string source = loses_leader ? "cam1" : "cam2";
+    const SalvoRequest all{.id = id, .require_all = true, .routes = {route("mon1", source), route("far1", source)}};
+    Answer whole;
+    on(via, [&](LocalTime now) { registry(via).submit(now, all, [&](const Answer& got) { whole = got; }); });
+    run(50ms);
+    const Answer answer = submit(via, {.id = "single-" + id, .routes = {route("mon1", "cam3")}});
+    EXPECT_LT(answer->time - answer->asked, 50ms);
+    if (loses_leader) sim.kill(first, false);
+    run(2s);
+    ASSERT_TRUE(whole);
+    EXPECT_EQ(whole->routes[0].state, TakeState::replaced);
+    EXPECT_EQ(playing("mon1"), "cam3 cam3");
+    EXPECT_EQ(playing("far1"), source + " " + source);
+    if (loses_leader) sim.start(first);
+    run(3s);
+  }
 }
 
 TEST_F(Hedging, AReplicaThatIsCutOffSoonFallsSilent) {

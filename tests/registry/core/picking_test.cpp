@@ -5,6 +5,8 @@
 #include <random>
 
 #include "control/codec.h"
+#include "control/digest.h"
+#include "control/hedging.h"
 #include "tests/registry/core/two_venues.h"
 
 namespace fabric::test {
@@ -128,9 +130,41 @@ TEST_F(Picking, ALaterTakeTakesItsDestinationOverFromASalvoThatWaits) {
   run(1s);
   expect_cut_whole(take);
   EXPECT_EQ(playing("mon1") + playing("far1"), "west1east2");
+  EXPECT_EQ((*salvo)->routes[0].state, TakeState::replaced) << "in its first answer";
   EXPECT_EQ(lookup("east2")->routes[0].state, TakeState::replaced);
   EXPECT_EQ(lookup("east2")->routes[1].state, TakeState::cut);
   EXPECT_EQ(missed(), 0);
+}
+
+TEST_F(Picking, ARouteThatWasTakenOverNeverPlaysThoughItsNodeMissesThatPick) {
+  stall("out2", 100ms);
+  const auto salvo = post(follower(), both("east2"));
+  run(20ms);
+  bool is_stored = false;
+  drop([&, node = process("out1")](ProcessId, ProcessId to, const pb::Control& message) {
+    is_stored = is_stored || (message.has_pick() && message.pick().key() == digest("take"));
+    return is_stored && to == node && !(message.has_pick() && message.pick().key() == digest("east2"));
+  });
+  submit({.id = "take", .routes = {route("mon1", "west1")}});
+  for (int i = 0; i < 100; ++i, run(5ms)) ASSERT_NE(playing("mon1"), "east2");
+  tap = nullptr;
+  run(2s);
+  EXPECT_EQ((*salvo)->routes[0].state, TakeState::replaced);
+  EXPECT_EQ(playing("mon1"), "west1");
+}
+
+TEST_F(Picking, AClientHearsThatItsRequestIsQueuedUntilThePick) {
+  stall("out2", 200ms);
+  SalvoRequest request = both("east2");
+  Nanos age{0};
+  request.patience.on_queued = [&, sent = sim.now()] {
+    EXPECT_LT(sim.now() - sent, hedging::next_ask(age));
+    age = sim.now() - sent;
+  };
+  const auto answer = post(follower(), request);
+  run(1s);
+  expect_cut_whole(*answer);
+  EXPECT_GT(age, 100ms);
 }
 
 TEST_F(Picking, ACueAndAnOpenSalvoPlayInTheOrderOfTheirFrames) {
@@ -184,20 +218,22 @@ TEST_F(Picking, TheRecordLearnsThePickOfALoneNodeThatWasNotHeard) {
   EXPECT_EQ(route.state, TakeState::cut);
   EXPECT_EQ(route.frame, route.aired_from);
   EXPECT_LT(route.frame, answer->routes[0].frame);
+  const FrameNumber first = first_due(plant.destinations[route.destination], answer->time);
+  EXPECT_GE(route.frame, first) << "no route cuts before its salvo's frame";
+  EXPECT_EQ(route.rescheduled, route.frame > first);
   EXPECT_EQ(counter(process("out2"), "takes_fired"), 1);
 }
 
-TEST_F(Picking, ACueThatFollowsAnUnheardPickIsNotUndone) {
+TEST_F(Picking, ANodeDoesNotPickForItselfAroundACue) {
   const Answer cue = submit({.id = "cue", .frame = frame_in(150ms), .routes = {route("far1", "west2")}});
   drop([id = process("out2")](ProcessId from, ProcessId, const pb::Control&) { return from == id; });
   const Answer lone = submit({.id = "lone", .routes = {route("far1", "east1")}});
   ASSERT_GT(lone->frame, cue->frame);
   tap = nullptr;
   run(2s);
-  EXPECT_EQ(playing("far1"), "west2");
+  EXPECT_EQ(playing("far1"), "east1");
   EXPECT_EQ(counter(leader(), "repairs"), 0);
-  EXPECT_LT(lookup("lone")->routes[0].aired_from, cue->routes[0].frame);
-  EXPECT_EQ(lookup("lone")->routes[0].frame, lookup("lone")->routes[0].aired_from);
+  expect_cut_whole(lone);
   expect_cut_whole(cue);
 }
 
