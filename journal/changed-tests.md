@@ -1214,3 +1214,12 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `keep_awake.py` | No limit moved, but the machine is **kinder**: on a virtual machine, tests in lanes no longer meet a halted CPU's slow waking. A real drill with cancels counts any wait of over 3 ms as a hold-up, even one behind this loop. How often that happens was not measured. |
 | `Lanes.cmake` | A sanitized plant has 6 CPUs for 3, which is kinder. Release lanes are unchanged. |
 | `.ci/run` | Every suite still runs once in release, since its two stages take `simulated` and all the rest. The sanitizers' stage is split into `glue` and `unit`, with the same tests. A pause of 20 s comes first, and the summary now names skipped tests. |
+
+## Picks, the second time
+
+| Test | Change |
+|---|---|
+| judge and linearizer: take-overs | Stricter than when picks were first built. A take may be passed only if its **first** answer said `replaced`, and no route's frame may be before its salvo's. **Looser** in one way: such a take is no lost change if the take that passed it is then stopped. `drills.silent-takeover` shows that the old answer is charged. |
+| independent check: a route whose first answer says `replaced` | New state. It must never cut, may be `wanted` only until that answer, and other takes that were under way with it must have asked for all its levels. It is **no longer** held to cut, or to come last by its salvo's frame. The rule on frames is unchanged. |
+| `Picking.ACueThatFollowsAnUnheardPickIsNotUndone` | It required a route's frame before its salvo's, which was the fault. `ANodeDoesNotPickForItselfAroundACue` has the same events, and requires both to cut as answered. |
+| `Hedging.KnownIssueATakeOnAHealthyNode...` | An ordinary test, with 50 ms for 100, and a change of leader. |

@@ -54,10 +54,14 @@ In three pairs, 77%, 53% and 66% of single takes failed before, and 40%, 65% and
 With a node frozen for 700 ms under a salvo that requires all, operators sent 925 requests for 855 salvos before, and 855 after.
 In `runaway-client`, where the replicas themselves are starved and so say nothing, they sent 1,134 for 1,000 against 1,085, and 77% of frames were clean against 80% (one seed).
 
-## Still open: a take behind a salvo that requires all
+## A take behind a salvo that requires all
 
-In that run with a frozen node, the slowest 1% of single takes needed 675 ms, before and after. A salvo that requires all waits outside the log, and later takes for its destinations wait behind it.
-To let one pass, its entry must name the salvos that it passed, or a new leader would let the earlier one undo it. The salvo's entry would then keep those levels as they are, and its route would end as `replaced`. That is not built.
+In that run with a frozen node, the slowest 1% of single takes needed 675 ms, before and after. A salvo that requires all waits outside the log, and later takes for its destinations waited behind it.
+One that sets all of a route's levels now passes it, and the route ends as `replaced`. Its entry names the routes that it passed, or a new leader would let the salvo undo it.
+Replicas keep those in memory for a request's life. A replica that lacks them, after a snapshot, only puts an unanswered salvo after the take.
+
+The other design was to drop arming, and refuse an open entry whole. But such an entry must not cut on its bound, which P5 asks of a committed take, and reads would show routes as wanted that were then rejected.
+Salvos across regions also vote by arming.
 
 ## What counts as a flood
 

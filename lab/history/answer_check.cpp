@@ -132,7 +132,7 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
     steps.push_back({Step::Kind::commit, salvo.sent, first.until, take});
     if (!immediate) steps.push_back({Step::Kind::come_due, due - kClockSlack, wanted_by, take});
     if (ended != salvo.accepted.end()) {
-      const bool cancelled = state_of(ended->json, route) != "failed";
+      const bool cancelled = !taken_over && state_of(ended->json, route) != "failed";
       const TrueTime asked_to_stop = std::min(salvo.cancel_sent, std::max(first_lock_, salvo.sent));
       steps.push_back({Step::Kind::withdraw, cancelled ? asked_to_stop : salvo.sent, ended->until, take});
     }

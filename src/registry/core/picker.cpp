@@ -12,7 +12,8 @@ using Picked = pb::AmendEntry::Picked;
 // A pick is put off by a frame while that would spare this share of salvos a miss (journal/picking.md).
 double knob(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; }
 const double kWorthAFrame = knob("WORTH", 0.03);
-const int kMostFramesPutOff = knob("MOST", 2);  // as for a slow node's forecast
+const int kMostFramesPutOff = knob("MOST", 1);
+const Nanos kMostInHand = 1ms * int(knob("HAND", 8));  // as for a slow node's forecast
 
 }  // namespace
 
@@ -201,7 +202,9 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
   std::vector<std::pair<ProcessId, PlantTime>> reached;
   for (const auto& [node, party] : salvo.parties) {
     if (!party.ready) continue;
-    const Nanos delay = std::max(context_.lateness.of_node(context_.steady(), node).delay, party.detour);
+    // Where messages are often held up for as long, both of those may have been by chance.
+    const bool is_habit = knob("HABIT", 1) && context_.lateness.share_held_up(node, party.detour / 2, Nanos::max()) > kWorthAFrame;
+    const Nanos delay = std::max(context_.lateness.of_node(context_.steady(), node).delay, is_habit ? 0ns : party.detour);
     reached.emplace_back(node, now + way_to(node) + delay);
     PlantTime time = now;
     for (const DestinationId id : party.destinations)
@@ -217,6 +220,7 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
     for (const auto& [node, at] : reached) {
       const Destination& one = plant.destinations[salvo.parties.at(node).destinations.front()];
       const Nanos in_hand = due_at(one, first_due(one, choice.time)) - at;
+      if (in_hand >= kMostInHand) continue;
       const double share = context_.lateness.share_held_up(node, in_hand, in_hand + period) / 2;
       auto& [shares, nodes] = hosts[{plant.processes[node].site, plant.processes[node].host}];
       shares += share;
