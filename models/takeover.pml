@@ -50,6 +50,5 @@ active proctype plant() {
        :: first_frame == now && (holds_later == 0 || holds_later > now) -> assert(!replaced && now >= first)
        :: else
        fi }
-  :: skip
   od
 }

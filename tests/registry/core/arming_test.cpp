@@ -230,22 +230,23 @@ TEST_F(Arming, ANearCueDoesNotWaitBehindAnArmedSalvo) {
   EXPECT_EQ(lookup("cue")->routes.at(0).state, TakeState::cut);
   EXPECT_EQ(missed(), 0);
   EXPECT_LT(frame, (*armed)->frame);
-  EXPECT_LE((*armed)->frame, (*behind)->frame);
-  EXPECT_EQ(playing("mon1"), "east4") << "they play in the order of their frames";
+  EXPECT_LT((*behind)->frame, frame);
+  EXPECT_EQ((*armed)->routes[0].state, TakeState::replaced);
+  EXPECT_EQ(playing("mon1"), "east3") << "they play in the order of their frames";
   EXPECT_EQ(playing("far1"), "east2");
 }
 
-TEST_F(Arming, LaterTakesKeepTheirOrderAndOthersDoNotWait) {
+TEST_F(Arming, ALaterTakeIsNotUndoneAndOthersDoNotWait) {
   stall("out2", 140ms);
   const auto first = post(leader(), both("east2", true));
   run(10ms);
   const auto second = post(leader(), {.id = "second", .routes = {route("mon1", "east3")}});
   const Answer other = submit({.id = "other", .routes = {route("mon2", "east4")}});
-  EXPECT_FALSE(*first || *second);
+  EXPECT_FALSE(*first);
   run(500ms);
   EXPECT_LT(other->frame, (*first)->frame);
-  EXPECT_LE((*first)->frame, (*second)->frame);
-  EXPECT_LE((*second)->frame, (*first)->frame + 1) << "it fetched while it waited";
+  EXPECT_LT((*second)->frame, (*first)->frame);
+  EXPECT_EQ((*first)->routes[0].state, TakeState::replaced);
   EXPECT_EQ(playing("mon1"), "east3");
   EXPECT_EQ(playing("far1"), "east2");
 }
