@@ -9,11 +9,10 @@ namespace {
 
 using Picked = pb::AmendEntry::Picked;
 
-// A pick is put off by a frame while that would spare this share of salvos a miss (journal/picking.md).
-double knob(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; }
-const double kWorthAFrame = knob("WORTH", 0.03);
-const int kMostFramesPutOff = knob("MOST", 1);
-const Nanos kMostInHand = 1ms * int(knob("HAND", 8));  // as for a slow node's forecast
+// A pick is put off by a frame if that would spare this share of salvos a miss, at nodes that it would reach
+// with little in hand. More than that buys little: hold-ups have long tails (journal/picking.md).
+constexpr double kWorthAFrame = 0.03;
+constexpr Nanos kMostInHand = 8ms;
 
 }  // namespace
 
@@ -138,7 +137,6 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
   if (!std::exchange(party.ready, true)) {
     const PlantTime now = context_.time();
     score_forecast(context_, salvo.forecast, node, ready);
-    if (getenv("PICKLOG")) salvo.forecast = salvo.forecast > now + 1h || std::ranges::count_if(salvo.parties, [](auto& e){return e.second.ready;}) < std::ssize(salvo.parties) ? salvo.forecast : decode_time(ready.sent());
     if (const PlantTime written = decode_time(ready.written()); written > salvo.written)
       std::tie(salvo.written, salvo.writer) = std::pair(written, node);
     // A stall may have held up the entry, or the answer. What both had is distance.
@@ -203,7 +201,7 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
   for (const auto& [node, party] : salvo.parties) {
     if (!party.ready) continue;
     // Where messages are often held up for as long, both of those may have been by chance.
-    const bool is_habit = knob("HABIT", 1) && context_.lateness.share_held_up(node, party.detour / 2, Nanos::max()) > kWorthAFrame;
+    const bool is_habit = context_.lateness.share_held_up(node, party.detour / 2, Nanos::max()) > kWorthAFrame;
     const Nanos delay = std::max(context_.lateness.of_node(context_.steady(), node).delay, is_habit ? 0ns : party.detour);
     reached.emplace_back(node, now + way_to(node) + delay);
     PlantTime time = now;
@@ -213,25 +211,22 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
   }
   wait_for({salvo.written + 1ns, Picked::WRITTEN, salvo.writer});
   wait_for({std::max({salvo.opens, salvo.after, now}), Picked::ORDER, context_.self});
-  for (int put_off = 0; put_off < kMostFramesPutOff; ++put_off) {
-    // The nodes of one host are held up together, and only half of a round trip is on the way to them.
-    std::map<std::pair<std::string_view, std::string_view>, std::pair<double, int>> hosts;
-    std::pair<double, ProcessId> worst;
-    for (const auto& [node, at] : reached) {
-      const Destination& one = plant.destinations[salvo.parties.at(node).destinations.front()];
-      const Nanos in_hand = due_at(one, first_due(one, choice.time)) - at;
-      if (in_hand >= kMostInHand) continue;
-      const double share = context_.lateness.share_held_up(node, in_hand, in_hand + period) / 2;
-      auto& [shares, nodes] = hosts[{plant.processes[node].site, plant.processes[node].host}];
-      shares += share;
-      ++nodes;
-      worst = std::max(worst, {share, node});
-    }
-    double spared = 0;
-    for (const auto& [name, host] : hosts) spared += host.first / host.second;
-    if (spared < kWorthAFrame) break;
-    wait_for({choice.time + 1ns, Picked::HOLD_UPS, worst.second});
+  // The nodes of one host are held up together, and only half of a round trip is on the way to them.
+  std::map<std::pair<std::string_view, std::string_view>, std::pair<double, int>> hosts;
+  std::pair<double, ProcessId> worst;
+  for (const auto& [node, at] : reached) {
+    const Destination& one = plant.destinations[salvo.parties.at(node).destinations.front()];
+    const Nanos in_hand = due_at(one, first_due(one, choice.time)) - at;
+    if (in_hand >= kMostInHand) continue;
+    const double share = context_.lateness.share_held_up(node, in_hand, in_hand + period) / 2;
+    auto& [shares, nodes] = hosts[{plant.processes[node].site, plant.processes[node].host}];
+    shares += share;
+    ++nodes;
+    worst = std::max(worst, {share, node});
   }
+  double spared = 0;
+  for (const auto& [name, host] : hosts) spared += host.first / host.second;
+  if (spared >= kWorthAFrame) wait_for({choice.time + 1ns, Picked::HOLD_UPS, worst.second});
   choice.time = std::min(choice.time, salvo.bound);
   return choice;
 }
@@ -290,8 +285,6 @@ void Picker::name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes) {
     picked.set_soonest_time(epoch_ns(unheard));
     picked.set_soonest_frame(frame_from(unheard, context_.plant.house_rate).value);
   }
-  if (getenv("PICKLOG") && salvo.parties.size() >= knob("PICKLOG", 0))
-    fmt::print(stderr, "PICK {} {} {} {:.1f} {:.1f}\n", salvo.parties.size(), int(choice.cause), context_.plant.processes[choice.node].name, (context_.time() - salvo.forecast).count() / 1e6, (time - context_.time()).count() / 1e6);
   const bool has_waited = !salvo.called_off && (salvo.own || time == salvo.bound);
   for (const auto& [node, party] : salvo.parties) {
     for (std::size_t i = 0; has_waited && !party.ready && i < party.destinations.size(); ++i) {

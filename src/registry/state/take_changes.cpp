@@ -162,12 +162,15 @@ void TakeChanges::end_taken_over(DestinationId destination, Timeline& timeline) 
   }
 }
 
-// A route that was taken for rescheduled may turn out to have cut on its salvo's own frame.
+// A route that was taken for rescheduled may turn out to have cut on its salvo's own frame. If it was withdrawn
+// it keeps the frame that it had, as any other does that cut on an earlier one.
 void TakeChanges::end(SalvoKey key, RouteResult& route, ReportedTake reported) {
+  const FrameNumber had = route.frame;
   conclude(route, reported);
-  if (!route.rescheduled || reported.report == nullptr || !reported.report->has_held_frame()) return;
-  const auto salvo = history_.record(key);
-  if (salvo && route.frame == schedule_.first_due(route.destination, salvo->result.time)) route.rescheduled = false;
+  const auto salvo = route.frame < had ? history_.record(key) : nullptr;
+  if (!salvo || route.frame != schedule_.first_due(route.destination, salvo->result.time)) return;
+  route.rescheduled = is_called_off(route.state);
+  if (route.rescheduled) route.frame = had;
 }
 
 void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
