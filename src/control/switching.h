@@ -42,9 +42,6 @@ class MediaAccess {
     return complete(destination, flow, frame);
   }
 
-  // Whether a held flow's packets are behind their timetable. Nothing if it does not cross the network.
-  virtual std::optional<bool> is_overdue(FlowId /*flow*/) const { return std::nullopt; }
-
   // The destination's next frame to be written.
   virtual FrameNumber next_frame(DestinationId destination) const = 0;
 
@@ -104,9 +101,6 @@ class Switcher {
 
   // Likewise, but for media alone.
   virtual bool lacks_media(DestinationId /*destination*/, FrameNumber /*frame*/) { return false; }
-
-  // Whether this frame may have been picked for a take, while the network brings this node nothing in time.
-  virtual bool may_miss_pick(DestinationId /*destination*/, FrameNumber /*frame*/) const { return false; }
 
   // Whether a replica with a quorum has been heard to keep the same date as this node. Until it first has,
   // the node has no routes.

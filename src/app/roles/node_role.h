@@ -70,7 +70,6 @@ class NodeRole final : public Station, private MediaAccess {
     return playout_.is_shed(destination, frame) ||
            feeds_.is_secure(now_, plant_->destinations[destination], flow, frame);
   }
-  std::optional<bool> is_overdue(FlowId flow) const override { return feeds_.is_overdue(now_, flow); }
   FrameNumber next_frame(DestinationId destination) const override;
   FrameNumber unwritten_from(DestinationId destination) const override {
     return playout_.unwritten_from(now_, destination);

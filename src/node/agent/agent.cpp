@@ -86,11 +86,6 @@ bool Agent::lacks_media(DestinationId destination, FrameNumber frame) {
   return frame >= lines_[slot].attention && crosspoints_[slot].lacks_media(frame);
 }
 
-bool Agent::may_miss_pick(DestinationId destination, FrameNumber frame) const {
-  const std::uint32_t slot = slots_[destination];
-  return frame >= lines_[slot].attention && crosspoints_[slot].may_miss_pick(frame);
-}
-
 void Agent::played(LocalTime now, const OutputFrame& frame) {
   if (const SteadyTime at = contacts_.clock().at(now); std::exchange(played_at_, at) != at)
     late_before_ = clock_.plant_time(now) - timing::kLateFrame;

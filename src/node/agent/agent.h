@@ -64,7 +64,6 @@ class Agent final : public Switcher {
   }
   bool awaits_take(DestinationId destination, FrameNumber frame) override;
   bool lacks_media(DestinationId destination, FrameNumber frame) override;
-  bool may_miss_pick(DestinationId destination, FrameNumber frame) const override;
   bool shares_time() const override { return dated_ == clock_.founded(); }
   void played(LocalTime now, const OutputFrame& frame) override;
 

@@ -305,18 +305,6 @@ bool Crosspoint::awaits_take(FrameNumber frame) {
   return !has_first_try(frame) && std::ranges::count(hints_, frame, &Hint::rescued) != 0;
 }
 
-// A pick comes the same way as the media. If only some flows are overdue, their sources are late instead.
-bool Crosspoint::may_miss_pick(FrameNumber frame) const {
-  const auto may_be_picked = [&](const Take& take) {
-    return take.awaits_pick() && !take.alone && soonest(take) <= frame && frame < take.frame;
-  };
-  const auto count = [&](bool overdue) {
-    return std::ranges::count(holds_, overdue, [&](const Hold& held) { return media_.is_overdue(held.flow); });
-  };
-  return std::ranges::any_of(std::span(timeline_.takes.data(), runs_.size()), may_be_picked) && count(true) > 0 &&
-         count(false) == 0;
-}
-
 bool Crosspoint::lacks_media(FrameNumber frame) { return has_first_try(frame) && !prepare_cut(frame, true); }
 
 // A source that has made a take miss once is not waited for again.

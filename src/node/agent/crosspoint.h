@@ -38,7 +38,6 @@ class Crosspoint {
   RouteChoice choose(FrameNumber frame, bool last_chance);
   bool awaits_take(FrameNumber frame);
   bool lacks_media(FrameNumber frame);
-  bool may_miss_pick(FrameNumber frame) const;
   void played(FrameNumber frame);
   void note_unmarked(std::size_t level) { unmarked_.set(level); }
 

@@ -185,14 +185,6 @@ bool Feeds::is_secure(LocalTime now, const Destination& destination, FlowId flow
                   std::max(feed->newest() + 1, expected_to(index_[flow], clock_.plant_time(now))));
 }
 
-std::optional<bool> Feeds::is_overdue(LocalTime now, FlowId flow) const {
-  const Feed* feed = find(flow);
-  if (feed == nullptr || is_local(flow)) return std::nullopt;
-  // A frame's worth of picture or data comes in a burst, so only sound shows every slot.
-  if (feed->newest() + 1 < expected_to(index_[flow], clock_.plant_time(now))) return true;
-  return feed->packing().format().essence == Essence::audio ? std::optional(false) : std::nullopt;
-}
-
 // The end of the packets that the slots should have brought by now.
 PacketNumber Feeds::expected_to(std::size_t index, PlantTime now) const {
   return held_[index].cadence.next_after(sends_.latest_by(now - held_[index].transit - grace_));

@@ -60,7 +60,6 @@ class Feeds {
                       const Timeliness& timeliness) const;
   std::size_t loss_spells(LocalTime now, FlowId flow, Plane plane) const;
 
-  std::optional<bool> is_overdue(LocalTime now, FlowId flow) const;  // as in MediaAccess
   bool is_secure(LocalTime now, const Destination& destination, FlowId flow, FrameNumber frame) const;
   Nanos longest_round_trip() const;  // to the source of any flow that is held
 

@@ -329,8 +329,7 @@ PlantTime Playout::shared_wake(PlantTime anyway) const {
 void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance) {
   settled_.clear();
   std::erase_if(group.waiting, [&](std::size_t index) {
-    if ((last_chance && holds_for_pick(now, switcher, group, index)) ||
-        (group.has_respite && switcher.lacks_media(outputs_[index].id, group.frame))) {
+    if (group.has_respite && switcher.lacks_media(outputs_[index].id, group.frame)) {
       if (!group.lags) fall_behind(group, index);
       return !group.lags;
     }

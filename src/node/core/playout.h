@@ -176,7 +176,6 @@ class Playout {
 
   // In playout_laggards.cpp.
   bool has_respite(const Group& group, PlantTime time) const;
-  bool holds_for_pick(LocalTime now, const Switcher& switcher, const Group& group, std::size_t index);
   void fall_behind(const Group& home, std::size_t index);
   void skip_to_media(Switcher& switcher, Group& laggard);
   void advance_laggards(LocalTime now, PlantTime time, Switcher& switcher);

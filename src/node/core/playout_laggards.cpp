@@ -9,24 +9,12 @@ namespace {
 
 constexpr int kFetchTrips = 2;           // a join, and one repair
 constexpr Nanos kFetchAllowance = 60ms;  // for a big salvo's backfill, from routers that have just woken too
-// A node that is cut off must play on, and has by then run out of media anyway on a short link offset.
-constexpr Nanos kLongestHold = 80ms;
 
 }  // namespace
 
 bool Playout::has_respite(const Group& group, PlantTime time) const {
   return respite_.any() && time < respite_.until(group.due + kRescue,
                                                  kFetchTrips * feeds_.longest_round_trip() + kFetchAllowance);
-}
-
-// The rest of the salvo may be cutting on this frame, so it is better late than from the old sources. The
-// network's hold-up then counts as a stall, since the new media is held up too.
-bool Playout::holds_for_pick(LocalTime now, const Switcher& switcher, const Group& group, std::size_t index) {
-  if (!switcher.may_miss_pick(outputs_[index].id, group.frame)) return false;
-  const PlantTime time = clock_.plant_time(now) + clock_.output_lead();
-  if (time > group.due + kLongestHold) return false;
-  respite_.note_hold_up(group.due, time);
-  return true;
 }
 
 void Playout::fall_behind(const Group& home, std::size_t index) {

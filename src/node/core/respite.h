@@ -25,11 +25,6 @@ class Respite {
     if (late >= kHidesATake && last >= settled_at_) settled_at_ = now + kSettling;
   }
 
-  void note_hold_up(PlantTime since, PlantTime now) {
-    if (stalls_.empty() || stalls_.back().end < since) stalls_.push_back({since, now});
-    stalls_.back().end = now;
-  }
-
   // Whether what was sent to the node during a stall may be still to read.
   bool is_settling() const { return turn_ < settled_at_; }
   bool any() const { return !stalls_.empty(); }
