@@ -1,5 +1,6 @@
 import { useMemo, useState } from "react";
 import { networkAlarms, outputAlarms, overbookingAlarms } from "./model/alarms";
+import { bookingAlarms } from "./model/bookings";
 import { changed } from "./model/changes";
 import { gatewayAlarms } from "./model/gateways";
 import { hostAlarms } from "./model/hosts";
@@ -10,6 +11,7 @@ import { useKeys, useSession } from "./parts/hooks";
 import { Identity } from "./parts/Identity";
 import { Veil } from "./parts/Veil";
 import { AsRun } from "./views/AsRun";
+import { Bookings } from "./views/Bookings";
 import { Clocks } from "./views/Clocks";
 import { MapView } from "./views/MapView";
 import { Multiviewer } from "./views/Multiviewer";
@@ -27,11 +29,12 @@ const VIEWS = {
   map: MapView,
   clocks: Clocks,
   "as-run": AsRun,
+  bookings: Bookings,
 };
 const NAMES = Object.keys(VIEWS) as (keyof typeof VIEWS)[];
 
 const KEYS = {
-  "1 to 8": "Change the view",
+  "1 to 9": "Change the view",
   "D, S": "Search destinations, or sources",
   Enter: "Pick the one that is plainly meant, and move on",
   "Shift+Enter, Ctrl+A": "Select every destination found",
@@ -70,7 +73,8 @@ export function App(): React.JSX.Element {
   const ofLinks = overbookingAlarms(useSession().feed.snapshot?.reply.overbooked);
   const ofGateways = gatewayAlarms(useSession().records.gateways.current);
   const ofNetwork = [...hostAlarms(useSession().records.hosts.current), ...networkAlarms(plant, network)];
-  const alarms = [...ofOutputs, ...ofLinks, ...ofGateways, ...ofNetwork].sort((a, b) =>
+  const ofBookings = bookingAlarms(useSession().records.bookings.current);
+  const alarms = [...ofOutputs, ...ofBookings, ...ofLinks, ...ofGateways, ...ofNetwork].sort((a, b) =>
     a.severity.localeCompare(b.severity),
   );
   const show = (name: string) => () => {

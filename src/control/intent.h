@@ -83,11 +83,22 @@ struct Revoke {
   std::string name;
 };
 
+// Makes a booking of the request's routes, or changes one.
+struct Book {
+  std::string name;
+  std::string changes;  // a pb::Booking, with only the terms that were given
+  bool is_new = false;  // it is refused if a booking of that name has yet to end
+};
+
+struct Unbook {
+  std::string name;
+};
+
 }  // namespace ask
 
 using Intent =
     std::variant<ask::Take, ask::Fire, ask::Undo, ask::Lock, ask::Unlock, ask::Save, ask::Erase, ask::Drain,
-                 ask::Undrain, ask::NewEdition, ask::Acknowledge, ask::Enrol, ask::Revoke>;
+                 ask::Undrain, ask::NewEdition, ask::Acknowledge, ask::Enrol, ask::Revoke, ask::Book, ask::Unbook>;
 
 // An intent's kind, in the same order. These numbers are stored.
 enum class Verb : std::uint8_t {
@@ -103,9 +114,11 @@ enum class Verb : std::uint8_t {
   new_edition,
   acknowledge,
   enrol,
-  revoke
+  revoke,
+  book,
+  unbook
 };
-inline constexpr Verb kLastVerb = Verb::revoke;
+inline constexpr Verb kLastVerb = Verb::unbook;
 static_assert(std::variant_size_v<Intent> == static_cast<std::size_t>(kLastVerb) + 1);
 
 constexpr Verb verb_of(const Intent& intent) { return static_cast<Verb>(intent.index()); }
@@ -113,10 +126,12 @@ constexpr Verb verb_of(const Intent& intent) { return static_cast<Verb>(intent.i
 // These name no frame, and their verdict is reached when the entry is applied.
 constexpr bool is_edit(Verb verb) { return verb >= Verb::lock; }
 
-// A new verb starts closed.
-constexpr bool is_for_admins(Verb verb) { return verb > Verb::erase && verb != Verb::acknowledge; }
+constexpr bool is_of_a_booking(Verb verb) { return verb == Verb::book || verb == Verb::unbook; }
 
-// What the record says that it concerned: a saved salvo, a process, a user, the salvo undone, or a change's
+// A new verb starts closed.
+constexpr bool is_for_admins(Verb verb) { return verb > Verb::erase && verb != Verb::acknowledge && !is_of_a_booking(verb); }
+
+// What the record says that it concerned: a saved salvo or booking, a process, a user, the salvo undone, or a change's
 // summary.
 std::string_view subject_of(const Intent& intent);
 

@@ -41,6 +41,24 @@ export class WallClock {
     return new Date(time - this.taiOffset * 1e3).toLocaleString("en-GB", style);
   }
 
+  /** YYYY-MM-DD. */
+  day(time: number): string | undefined {
+    return this.format && new Date(time - this.taiOffset * 1e3).toLocaleDateString("sv-SE", { timeZone: this.zone });
+  }
+
+  /** Every zone's day begins on a quarter of an hour, but not always at 00:00. */
+  startOfDay(day: string): number {
+    const QUARTER_MS = 900_000;
+    const at = (quarters: number) => Date.parse(day) + this.taiOffset * 1e3 + quarters * QUARTER_MS;
+    let [before, within] = [-64, 64];
+    while (within - before > 1) {
+      const middle = Math.floor((before + within) / 2);
+      if ((this.day(at(middle)) ?? day) < day) before = middle;
+      else within = middle;
+    }
+    return at(within);
+  }
+
   ofFrame(frame: number): string {
     return this.timecode(frameStart(frame, this.rate));
   }

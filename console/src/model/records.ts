@@ -1,4 +1,5 @@
 // The registry's locks and recent salvos, and this page's changes to them.
+import type { Booking } from "./bookings";
 import { cancelSalvo } from "./cancel";
 import { changed } from "./changes";
 import type { Gateway } from "./gateways";
@@ -35,6 +36,7 @@ export class Records {
   readonly cancelledHere = new Set<string>();
   readonly gateways: Poll<Gateway[]>;
   readonly hosts: Poll<Host[]>;
+  readonly bookings: Poll<Booking[]>; // those that are in trouble
   private delivery: Promise<unknown> = Promise.resolve(); // of the last change
   private readonly locks: Poll<Lock[]>;
   private readonly recent: Poll<Summary[]>;
@@ -44,6 +46,7 @@ export class Records {
   constructor(private readonly replicas: Replicas) {
     this.gateways = new Poll(replicas, apiPath("gateways"));
     this.hosts = new Poll(replicas, apiPath("hosts"));
+    this.bookings = new Poll(replicas, `${apiPath("bookings")}?trouble=true`);
     this.locks = new Poll(replicas, apiPath("locks"));
     this.recent = new Poll(replicas, `${apiPath("history")}?limit=${KEPT}`);
     this.waiting = new Poll(replicas, `${apiPath("history")}?limit=${MOST_LISTED}&waiting=true`);
@@ -52,7 +55,7 @@ export class Records {
   /** Until the returned function is called. */
   start(): () => void {
     const polls = [this.locks, this.recent, this.waiting, this.gateways, this.hosts];
-    const stops = polls.map((poll) => poll.start(1000));
+    const stops = [...polls.map((poll) => poll.start(1000)), this.bookings.start(2000)];
     return () => stops.forEach((stop) => stop());
   }
 

@@ -35,6 +35,7 @@ void add_salvo(Commands& commands);
 void add_lookup_and_cancel(Commands& commands);
 void add_saved(Commands& commands);
 void add_locks(Commands& commands);
+void add_bookings(Commands& commands);
 void add_users(Commands& commands);
 void add_history(Commands& commands);
 void add_as_run(Commands& commands);

@@ -147,10 +147,11 @@ Answer ask_change(Replicas& replicas, const std::string& method, std::string tar
                   const FireOptions& options) {
   if (!options.id.empty()) salvo["id"] = options.id;
   const bool fresh = salvo.emplace("id", new_id()).second;
-  if (options.frame || options.delay_s) salvo.erase("timecode");
+  if (options.frame || options.delay_s || !options.at.empty()) salvo.erase("timecode");
   if (!options.timecode.empty()) salvo.erase("frame");
   if (options.frame) salvo["frame"] = *options.frame;
   if (options.delay_s) salvo["frame"] = frame_after(replicas, *options.delay_s);
+  if (!options.at.empty()) salvo["frame"] = frame_at(coming_time(replicas, "--at", options.at) - 1ns, replicas.start().house_rate).value + 1;
   if (!options.require.empty()) salvo["require"] = options.require;
   for (const std::string& key : options.denied) salvo.erase(key);
   if (options.force) salvo["force"] = true;
@@ -158,7 +159,7 @@ Answer ask_change(Replicas& replicas, const std::string& method, std::string tar
   if (!options.timecode.empty()) salvo["timecode"] = options.timecode;
   if (options.override_locks) salvo["override"] = true;
   const bool in_query = method == "DELETE";
-  if (in_query) target += "?id=" + percent_encoded(text_of(salvo, "id"));
+  if (in_query) target += "?id=" + percent_encoded(text_of(salvo, "id")) + (options.override_locks ? "&override=true" : "");
 
   try {
     Answer answer = replicas.ask(method, target, in_query ? "" : json::serialize(salvo));

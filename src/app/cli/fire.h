@@ -15,6 +15,7 @@ struct FireOptions {
   std::optional<std::int64_t> frame;
   std::optional<double> delay_s;
   std::string timecode;
+  std::string at;
   std::string require;
   bool force = false;
   bool dry_run = false;

@@ -165,6 +165,14 @@ std::int64_t FlowTrees::least_room() const {
   return least;
 }
 
+std::uint32_t FlowTrees::holders(Way way, FlowId flow, Plane plane) const {
+  const Tree& tree = trees_[flow];
+  const std::uint32_t place = place_of(sender(way ^ 1U), plane);
+  const std::size_t at = tree.position(place);
+  if (!tree.has(at, place) || tree.branches[at].way != way) return 0;
+  return tree.branches[at].holders[0] + tree.branches[at].holders[1];
+}
+
 bool FlowTrees::is_overbooked(std::span<const Demand> path) const {
   return std::ranges::any_of(path,
                              [&](const Demand& each) { return loads_[each.way] > capacities_[each.way]; });

@@ -312,6 +312,7 @@ log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Resto
     const std::set<SalvoKey> spared = cancel_relayed(context, state);
     const SalvoResult salvo = salvo_of(context, state, *restored, spared);
     if (restored->library) state.restore_library(*restored->library);
+    if (restored->bookings) state.set_bookings(*restored->bookings);
     state.set_numbered(with_later_names(restored->numbered, *state.numbered()));
     if (restored->settings) replace_settings(context, state, *restored, salvo.time);
     restore_routes(context, state, *restored, salvo, spared);

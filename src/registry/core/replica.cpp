@@ -244,6 +244,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .overrides = context.state.freeze_overrides(),
           .library = context.state.library(),
           .users = context.state.users(),
+          .bookings = context.state.bookings(),
           .drains = context.state.drains(),
           .takes = context.evidence.takes(),
           .strains = paths_.strains(),

@@ -123,6 +123,7 @@ class StatusSnapshot {
     registry::Overrides overrides;
     std::shared_ptr<const registry::Library> library;
     UsersPtr users = std::make_shared<pb::Users>();
+    registry::BookingsPtr bookings = std::make_shared<registry::Bookings>();
     std::shared_ptr<const registry::Drains> drains;
     registry::TakeReports takes;
     std::vector<Strain> strains;  // by process, or none

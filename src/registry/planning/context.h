@@ -15,6 +15,7 @@
 #include "registry/evidence/stored_lamps.h"
 #include "registry/evidence/transit.h"
 #include "registry/migration/migration.h"
+#include "registry/planning/booked_load.h"
 #include "registry/planning/reservations.h"
 #include "registry/planning/standby.h"
 
@@ -78,6 +79,7 @@ struct Context {
   Lateness lateness{plant};
   Doubts doubts{plant};
   Standby standby;
+  BookedLoad booked{plant};  // read it through `booked_load`
 
   void advance(LocalTime time) {
     now = time;

@@ -4,6 +4,7 @@
 
 #include "control/codec.h"
 #include "control/timing.h"
+#include "registry/planning/booking_terms.h"
 #include "registry/planning/cpu_forecast.h"
 #include "registry/planning/intents.h"
 #include "registry/planning/spare_streams.h"
@@ -176,6 +177,7 @@ void Planner::reject_unready(const SalvoRequest& request, Plan& plan, const std:
 }
 
 SalvoResult Planner::dry_run(std::shared_ptr<const SalvoRequest> request) {
+  if (is_of_a_booking(verb_of(request->intent))) return judge_booking(context_, request).result;
   request = resolve(context_, under_way_, std::move(request));
   Plan tried = plan(*request, std::nullopt);
   under_way_.release(*request, tried);

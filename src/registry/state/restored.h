@@ -5,6 +5,7 @@
 
 #include "control/salvo.h"
 #include "control/setting.h"
+#include "registry/state/bookings.h"
 #include "registry/state/library.h"
 #include "registry/state/locks.h"
 #include "registry/state/panel_numbers.h"
@@ -41,6 +42,7 @@ struct Restored {
   std::optional<Locks> locks;
   ThirdPartyLocks third_party_locks;  // go with `locks`
   std::optional<Library> library;
+  std::optional<Bookings> bookings;
   NumberedNames numbered;
   pb::Users users;
   std::optional<std::vector<pb::Setting>> settings;

@@ -51,6 +51,9 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
     case pb::Entry::kNumberNames:
       set_numbered(with_new_names(*numbered_, catalog()));
       return {};
+    case pb::Entry::kBooking:
+      set_bookings(with_booking(*bookings_, entry.booking()));
+      return {};
     case pb::Entry::kAnnex:
     case pb::Entry::kLamps:
     case pb::Entry::KIND_NOT_SET:

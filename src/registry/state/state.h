@@ -4,6 +4,7 @@
 #include <set>
 
 #include "registry/log/log.h"
+#include "registry/state/bookings.h"
 #include "registry/state/enrolment.h"
 #include "registry/state/input_flows.h"
 #include "registry/state/library.h"
@@ -60,6 +61,7 @@ class State {
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
   void restore_library(Library library);  // from a backup, which may be of another log
   void restore_users(const pb::Users& restored, PlantTime now) { merge_users(users_, restored, now); }
+  void set_bookings(Bookings bookings) { bookings_ = std::make_shared<const Bookings>(std::move(bookings)); }
   void set_numbered(NumberedNames names) {
     numbered_ = std::make_shared<const NumberedNames>(std::move(names));
   }
@@ -93,6 +95,7 @@ class State {
   const Settings& settings() const { return settings_; }
   const std::shared_ptr<const Library>& library() const { return library_; }
   const UsersPtr& users() const { return users_; }
+  const BookingsPtr& bookings() const { return bookings_; }
   const std::shared_ptr<const Drains>& drains() const { return drains_; }
   const std::shared_ptr<const ThirdPartyLocks>& third_party_locks() const { return third_party_locks_; }
   const std::shared_ptr<const NumberedNames>& numbered() const { return numbered_; }
@@ -160,6 +163,7 @@ class State {
   Settings settings_;
   std::shared_ptr<const Library> library_ = std::make_shared<Library>();
   UsersPtr users_ = std::make_shared<pb::Users>();
+  BookingsPtr bookings_ = std::make_shared<Bookings>();
   Overrides overrides_;
   UnadoptedNodes unadopted_;
   std::shared_ptr<const ThirdPartyLocks> third_party_locks_ = std::make_shared<ThirdPartyLocks>();

@@ -42,6 +42,7 @@ struct Writer {
   History::Stubs stubs;
   std::vector<SettingPtr> settings;
   Library::Salvos saved;
+  Bookings bookings;
   Overrides overrides;
   ThirdPartyLocks locks;
   std::shared_ptr<const NumberedNames> numbered;
@@ -107,6 +108,10 @@ struct Writer {
       const pb::Saved& salvo = *piece.add_saved() = *saved.extract(saved.begin()).mapped();
       return 1 + salvo.ByteSizeLong() / kBytesPerItem;
     }
+    if (!bookings.empty()) {
+      const pb::Booking& booking = *piece.add_bookings() = *bookings.extract(bookings.begin()).mapped();
+      return 1 + booking.ByteSizeLong() / kBytesPerItem;
+    }
     if (overrides.size() > 0) {
       const pb::Override& override = *piece.add_overrides() = *overrides[overrides.first()];
       overrides.pop_front();
@@ -170,6 +175,7 @@ log::SnapshotPieces State::snapshot() {
                 .timelines = schedule_.freeze(),
                 .settings = settings_.all(),
                 .saved = library_->salvos(),
+.bookings = *bookings_,
                 .overrides = overrides_.freeze(),
                 .locks = *third_party_locks_,
                 .numbered = numbered_};
@@ -192,6 +198,7 @@ void State::restore(std::span<const std::string> pieces) {
   State state(limits_);
   std::string catalog;
   Library library;
+  Bookings bookings;
   NumberedNames numbered;
   ThirdPartyLocks locks;
   for (const std::string& bytes : pieces) {
@@ -212,6 +219,7 @@ void State::restore(std::span<const std::string> pieces) {
     catalog += piece.catalog();
     for (Timeline& timeline : read_timelines(piece)) state.schedule_.append(std::move(timeline));
     for (const pb::Saved& saved : piece.saved()) library.put(saved);
+    for (const pb::Booking& each : piece.bookings()) bookings[each.name()] = std::make_shared<const pb::Booking>(each);
     for (const pb::Override& each : piece.overrides())
       state.overrides_.push_back(std::make_shared<const pb::Override>(each));
     for (const pb::ThirdPartyLock& each : piece.third_party_locks())
@@ -223,6 +231,7 @@ void State::restore(std::span<const std::string> pieces) {
   }
   state.schedule_.set_catalog(catalog);
   state.set_library(std::move(library));
+  state.set_bookings(std::move(bookings));
   state.set_locks(std::move(locks));
   state.set_numbered(std::move(numbered));
 

@@ -17,6 +17,7 @@
 #include "web/api/salvo_json.h"
 #include "web/api/settings_json.h"
 #include "web/api/status_json.h"
+#include "web/api/bookings.h"
 #include "web/api/users.h"
 
 namespace fabric::api {
@@ -173,6 +174,7 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
   }
   if (const pb::Users& users = *status.contents().users; !users.users().empty())
     write_users(json.key("users"), users, true, status.time());
+  if (!status.contents().bookings->empty()) back_up_bookings(json.key("bookings"), *status.contents().bookings);
   return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
 }
 
@@ -214,6 +216,7 @@ Backup read_backup(std::string_view body, const Names& names) {
     backup.rest.settings = read_settings(*settings, names.plant(), backup.skipped);
   if (const auto* saved = object->if_contains("saved"))
     backup.rest.library = read_library(*saved, backup.rest.settings.value_or(std::vector<pb::Setting>()));
+  if (const auto* bookings = object->if_contains("bookings")) backup.rest.bookings = read_bookings(*bookings);
   if (const auto* users = object->if_contains("users")) backup.rest.users = read_users(*users);
   if (const auto* given = object->if_contains("panel_numbers")) {
     const Field numbers(*given, "panel_numbers");

@@ -42,6 +42,7 @@ struct Front {
 void add_lock_routes(Router& router, const Front& front);
 void add_saved_routes(Router& router, const Front& front);
 void add_user_routes(Router& router, const Front& front);
+void add_booking_routes(Router& router, const Front& front);
 void add_why_route(Router& router, const Front& front);
 void add_events_route(Router& router, const Front& front);
 void add_drain_routes(Router& router, const Front& front);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "web/api/bookings.h"
 #include "web/api/gateways.h"
 #include "web/api/json_text.h"
 #include "web/api/link_rows.h"
@@ -90,6 +91,16 @@ void write_gateways(Exposition& out, const StatusSnapshot& status) {
   each("loss_ppm", &GatewayReport::loss_ppm);
 }
 
+void write_bookings(Exposition& out, const StatusSnapshot& status) {
+  std::array<std::uint64_t, std::size(kBookingWords)> counts{};
+  out.begin("booking_in_trouble", "gauge");
+  for (const SeenBooking& seen : survey_bookings(status)) {
+    ++counts[static_cast<std::size_t>(seen.stage)];
+    if (seen.is_in_trouble()) out.sample(1, ",booking=" + quote(seen.booking->name()));
+  }
+  out.tally("status_bookings", "status", kBookingWords, counts);
+}
+
 // The machine may have taken up a later edition, with things that this one cannot name.
 void write_each(Exposition& out, const Plant& plant, const Counts& counts) {
   for (const auto& [name, flows] : counts.flows) {
@@ -147,6 +158,7 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
   out.gauge("status_confirmed", status.confirmed() ? 1 : 0);
   out.gauge("status_revision", status.revision());
   write_gateways(out, status);
+  write_bookings(out, status);
   write_links(out, link_rows(plant, status.contents().measured));
 }
 

@@ -19,7 +19,7 @@ inline constexpr std::string_view kRefusalWords[] = {"none", "invalid", "id_reus
                                                      "unavailable"};
 inline constexpr std::string_view kVerbWords[] = {"take",        "fire",   "undo",  "lock",    "unlock",
                                                   "save",        "delete", "drain", "undrain", "apply",
-                                                  "acknowledge", "enrol",  "revoke"};
+                                                  "acknowledge", "enrol",  "revoke", "book", "unbook"};
 inline constexpr std::string_view kProgressWords[] = {"waiting",  "cut",       "missed",   "unconfirmed",
                                                       "rejected", "cancelled", "failed",   "done",
                                                       "relayed",  "replaced",  "reverted", "resumed"};

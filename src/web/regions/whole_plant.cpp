@@ -296,6 +296,7 @@ api::Router routes_that_name_no_region(const std::shared_ptr<WholePlant>& front)
   router.add({"POST", "/api/v1/undo", {"*"}}, action);
   router.add({"POST", "/api/v1/saved/{name}/fire", {"*"}}, action);
   router.add({"DELETE", "/api/v1/saved/{name}", {"*"}}, action);
+  for (const char* method : {"PUT", "DELETE"}) router.add({method, "/api/v1/bookings/{name}", {"*"}}, action);
   return router;
 }
 
@@ -306,6 +307,7 @@ api::Router routes_for_one_region(const std::shared_ptr<WholePlant>& front) {
                            "/api/v1/acknowledge", "/api/v1/undo"})
     router.add({"POST", path, {"*"}}, action);
   router.add({"PUT", "/api/v1/saved/{name}", {"*"}}, action);
+  router.add({"PUT", "/api/v1/bookings/{name}", {"*"}}, action);
   for (const char* path :
        {"/api/v1/as-run", "/api/v1/destinations/{destination}", "/api/v1/destinations/{destination}/why"})
     router.add({"GET", path, {"*"}}, action);

@@ -1,0 +1,345 @@
+// Bookings over a link that has room for two pictures, one of which plays from the start.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "control/digest.h"
+#include "registry/planning/context.h"
+#include "tests/registry/core/narrow.h"
+#include "web/api/bookings.h"
+
+namespace fabric::test {
+namespace {
+
+using api::BookingStage;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using BookedStep = pb::Booking::Step;
+
+class Bookings : public testing::Test, public Narrow {
+ protected:
+  Bookings() : Narrow(kRoomForTwo) {}
+
+  // On a whole second, and so on a frame.
+  PlantTime in(Nanos time) const { return std::chrono::ceil<std::chrono::seconds>(PlantTime{sim.now().time_since_epoch()}) + time; }
+  void run_to(PlantTime time) { sim.run_until(TrueTime{time.time_since_epoch()}); }
+
+  SalvoRequest by(const std::string& user, Intent intent, std::vector<RouteRequest> routes = {}) {
+    return {.id = fmt::format("b{}", ++requests_), .who = user + " at 127.0.0.1", .routes = std::move(routes), .intent = std::move(intent)};
+  }
+  SalvoRequest booking(const std::string& name, std::vector<RouteRequest> routes, std::optional<PlantTime> start,
+                       PlantTime end, const std::string& then = "") {
+    pb::Booking terms;
+    if (start) terms.set_start(epoch_ns(*start));
+    terms.set_end(epoch_ns(end));
+    terms.set_then(then);
+    return by("ada", ask::Book{name, terms.SerializeAsString()}, std::move(routes));
+  }
+  static SalvoRequest own(const std::string& user, SalvoRequest request) {
+    request.who = fmt::format("{} at 127.0.0.1{}", user, kOwnToken);
+    request.caller.token_hash = hash_of_token(user);
+    return request;
+  }
+  Answer accepted(const SalvoRequest& request) {
+    Answer answer = submit(request);
+    EXPECT_EQ(answer->outcome, Outcome::accepted) << answer->reason;
+    return answer;
+  }
+  std::string refusal(const SalvoRequest& request) {
+    const Answer answer = submit(request);
+    EXPECT_EQ(answer->outcome, Outcome::rejected);
+    return answer->routes.empty() ? answer->reason : answer->routes[0].reason;
+  }
+  SalvoRequest take(const std::string& destination, const std::string& source) {
+    return by("bob", ask::Take{}, {source.empty() ? RouteRequest{plant.destination_ids.at(destination), {kNoFlow}} : route(destination, source)});
+  }
+  SalvoRequest lock(const std::string& destination, Intent intent = ask::Lock{"on air"}) {
+    return by("bob", std::move(intent), {{plant.destination_ids.at(destination)}});
+  }
+  void empty_the_link() {
+    accepted(take("pgm", ""));
+    run(1s);
+  }
+
+  api::SeenBooking seen(const std::string& name) {
+    for (const api::SeenBooking& each : api::survey_bookings(*status(follower()))) {
+      if (each.booking->name() == name) return each;
+    }
+    throw std::runtime_error("no booking " + name);
+  }
+  pb::Booking::Route first_route(const std::string& name) { return seen(name).booking->routes(0); }
+  std::size_t salvos_of_bookings() {
+    const auto records = status(follower())->contents().records;
+    std::size_t count = 0;
+    for (std::size_t at = records.first(); at < records.end(); ++at) count += records[at]->result.who.ends_with("(booking)") ? 1 : 0;
+    return count;
+  }
+
+ private:
+  int requests_ = 0;
+};
+
+TEST_F(Bookings, TwoMatchesShareALinkTomorrowAndTodayIsFree) {
+  sim.kill(process("in2"), true);  // the truck
+  accepted(lock("mon1"));
+  run(13s);
+  EXPECT_THAT(accepted(booking("early", {route("mon1", "cam1")}, in(24h), in(26h)))->reason, IsEmpty());
+  accepted(booking("late", {route("mon1", "cam2"), route("mon2", "cam3")}, in(27h), in(29h)));
+  EXPECT_THAT(refusal(booking("third", {route("mon3", "cam4")}, in(28h), in(30h))),
+              AllOf(HasSubstr(R"(from "red1" to "red2")"), HasSubstr(R"(the booking "late" of ada)")));
+  EXPECT_THAT(refusal(booking("same", {route("mon1", "cam1")}, in(25h), in(26h))), HasSubstr(R"("mon1" is in the booking "early")"));
+  accepted(booking("shared", {route("mon3", "cam2")}, in(27h), in(28h)));  // a flow crosses once
+  EXPECT_THAT(seen("early").trouble, IsEmpty());
+  EXPECT_THAT(seen("late").trouble, HasSubstr(R"(routed to "pgm", with no booking)"));
+  empty_the_link();
+  EXPECT_THAT(seen("late").trouble, IsEmpty());
+}
+
+TEST_F(Bookings, ItCutsOnItsStartAndEndFrames) {
+  const PlantTime start = in(4s);
+  accepted(booking("match", {route("mon1", "cam1")}, start, start + 6s, "first"));
+  run_to(start - 300ms);
+  EXPECT_EQ(playing("mon1"), "-");
+  run_to(start + 1s);
+  EXPECT_EQ(playing("mon1"), "cam1");
+  EXPECT_EQ(seen("match").stage, BookingStage::started);
+  run_to(start + 7s);
+  EXPECT_EQ(playing("mon1"), "first");
+  EXPECT_EQ(seen("match").stage, BookingStage::ended);
+  EXPECT_EQ(first_route("match").start().time(), epoch_ns(start));
+  EXPECT_EQ(first_route("match").end().time(), epoch_ns(start + 6s));
+  EXPECT_THAT(seen("match").trouble, IsEmpty());
+  EXPECT_THAT(accepted(take("mon2", "cam2"))->routes[0].reason, IsEmpty());
+}
+
+TEST_F(Bookings, OneFollowsAnotherOnAFullLinkAsSoonAsThatHasLeftIt) {
+  const PlantTime change = in(8s);
+  accepted(booking("early", {route("mon1", "cam1")}, change - 5s, change));
+  accepted(booking("late", {route("mon1", "cam2")}, change, change + 6s));
+  run_to(change + 2s);
+  EXPECT_EQ(playing("mon1"), "cam2");
+  const BookedStep step = first_route("late").start();
+  EXPECT_THAT(step.reason(), HasSubstr("lacks capacity"));
+  EXPECT_GT(step.time(), epoch_ns(change));
+  EXPECT_LT(step.time(), epoch_ns(change + 1s));
+  RecordProperty("gap_ms", static_cast<int>((step.time() - epoch_ns(change)) / 1'000'000));
+}
+
+TEST_F(Bookings, WithRoomForBothOneFollowsAnotherOnTheFrame) {
+  empty_the_link();
+  const PlantTime change = in(8s);
+  accepted(booking("z-early", {route("mon1", "cam1"), route("mon2", "cam1")}, change - 5s, change));
+  accepted(booking("a-late", {route("mon1", "cam2"), route("mon2", "cam1")}, change, change + 6s));
+  for (run_to(change - 3s); in(0s) < change + 3s; run(20ms)) {
+    ASSERT_NE(playing("mon1"), "-");
+    ASSERT_EQ(playing("mon2"), "cam1");
+  }
+  EXPECT_EQ(playing("mon1"), "cam2");
+  EXPECT_EQ(first_route("a-late").start().time(), epoch_ns(change));
+  EXPECT_EQ(seen("z-early").stage, BookingStage::ended);
+}
+
+TEST_F(Bookings, ATakeIsWarnedOfOneToComeAndRefusedTheRoomOfOneThatIsDue) {
+  sim.kill(process("in2"), true);
+  run(13s);
+  const PlantTime start = in(10s);
+  accepted(booking("match", {route("mon1", "cam1")}, start, start + 20s));
+  EXPECT_THAT(accepted(take("aux1", "first"))->routes[0].reason, IsEmpty());  // it needs no more room
+  sim.start(process("in2"));
+  accepted(lock("mon1"));  // so the booking's room stays empty
+  run(4s);
+  EXPECT_THAT(accepted(take("mon2", "cam2"))->routes[0].reason, HasSubstr(R"(the booking "match")"));
+  run(1s);
+  EXPECT_THAT(seen("match").trouble, HasSubstr(R"("mon2")"));
+  accepted(take("mon2", ""));
+  run_to(start + 1s);
+  SalvoRequest forced = take("mon2", "cam2");
+  forced.force = true;
+  EXPECT_THAT(refusal(forced), AllOf(HasSubstr("the room is booked"), HasSubstr("\"match\"")));
+  SalvoRequest overriding = take("mon2", "cam2");
+  overriding.override_locks = true;
+  EXPECT_THAT(accepted(overriding)->routes[0].reason, HasSubstr("overrode a booking"));
+}
+
+TEST_F(Bookings, ATakeThatOnlySwapsItsOwnRoomIsNotWarned) {
+  accepted(booking("match", {route("mon1", "cam1")}, in(24h), in(26h)));
+  EXPECT_THAT(accepted(take("pgm", "cam2"))->routes[0].reason, IsEmpty());
+}
+
+TEST_F(Bookings, SharingABookedFlowIsWarnedOfTheNextBooking) {
+  accepted(booking("early", {route("mon1", "cam1")}, std::nullopt, in(1h)));
+  accepted(booking("late", {route("mon1", "cam2")}, in(2h), in(3h)));
+  run(2s);
+  EXPECT_THAT(seen("late").trouble, IsEmpty());
+  EXPECT_THAT(accepted(take("mon2", "cam1"))->routes[0].reason, HasSubstr("\"late\""));
+}
+
+TEST_F(Bookings, OnlyALockThatStandsAtTheDueTimeCounts) {
+  const PlantTime start = in(5s);
+  accepted(booking("match", {route("mon1", "cam1"), route("mon2", "cam1"), route("mon3", "cam1")}, start, start + 8s));
+  accepted(lock("mon1"));
+  accepted(lock("mon1", ask::Unlock{}));
+  run_to(start - 1s);
+  accepted(lock("mon2"));
+  run_to(start + 1s);
+  accepted(lock("mon2", ask::Unlock{}));
+  accepted(lock("mon3"));
+  run(2s);
+  EXPECT_EQ(playing("mon1") + playing("mon2") + playing("mon3"), "cam1-cam1");
+  EXPECT_THAT(seen("match").trouble, HasSubstr(R"("mon2" was not taken: locked by bob)"));
+  run_to(start + 9s);
+  accepted(lock("mon3", ask::Unlock{}));
+  run(2s);
+  EXPECT_EQ(playing("mon1") + playing("mon2") + playing("mon3"), "--cam1");
+  EXPECT_THAT(seen("match").booking->routes(2).end().reason(), HasSubstr("locked by bob"));
+}
+
+TEST_F(Bookings, ALateTruckIsTakenWhenItComesUnlessSomebodyHasSwitchedSince) {
+  sim.kill(process("in2"), true);
+  run(13s);
+  const PlantTime start = in(3s);
+  accepted(booking("match", {route("mon1", "cam1"), route("mon2", "cam1")}, start, start + 25s));
+  run_to(start + 8s);
+  EXPECT_EQ(seen("match").stage, BookingStage::starting);
+  EXPECT_THAT(seen("match").trouble, HasSubstr("absent"));
+  EXPECT_EQ(salvos_of_bookings(), 0);
+  accepted(take("mon2", "first"));
+  sim.start(process("in2"));
+  run(8s);
+  EXPECT_EQ(playing("mon1") + playing("mon2"), "cam1first");
+  run_to(start + 26s);
+  EXPECT_EQ(playing("mon1") + playing("mon2"), "-first");
+}
+
+TEST_F(Bookings, ItIsExtendedAndCancelledOnAir) {
+  const PlantTime end = in(6s);
+  accepted(booking("match", {route("mon1", "cam1")}, std::nullopt, end));
+  accepted(booking("next", {route("mon2", "cam2"), route("mon3", "cam3")}, in(1h), in(2h)));
+  run(1s);
+  EXPECT_THAT(refusal(booking("match", {route("mon1", "cam2")}, std::nullopt, end)), HasSubstr("has begun"));
+  EXPECT_THAT(refusal(booking("match", {}, std::nullopt, in(90min))), HasSubstr("\"next\""));
+  accepted(booking("match", {}, std::nullopt, in(30min)));
+  run_to(end + 1s);
+  EXPECT_EQ(playing("mon1"), "cam1");
+  EXPECT_THAT(refusal(by("bob", ask::Unbook{"match"})), HasSubstr("only an override"));
+  accepted(by("ada", ask::Unbook{"match"}));
+  run(1s);
+  EXPECT_EQ(playing("mon1"), "-");
+  EXPECT_EQ(seen("match").stage, BookingStage::cancelled);
+}
+
+TEST_F(Bookings, OneThatIsCancelledInTheLastSecondNeverCuts) {
+  accepted(take("mon2", "cam1"));
+  const PlantTime start = in(4s);
+  accepted(booking("match", {route("mon1", "cam1"), route("mon2", "cam1")}, start, start + 1h));
+  run_to(start - 1s);
+  accepted(by("ada", ask::Unbook{"match"}));
+  for (; in(0s) < start + 3s; run(20ms)) ASSERT_EQ(playing("mon1") + playing("mon2"), "-cam1");
+  EXPECT_EQ(seen("match").stage, BookingStage::cancelled);
+}
+
+TEST_F(Bookings, ItKeepsWithinItsOwnersLimits) {
+  pb::User sam;
+  sam.set_token_hash(hash_of_token("sam"));
+  sam.add_sources("cam*");
+  sam.add_destinations("mon[12]");
+  sam.set_expires(epoch_ns(in(48h)));
+  accepted(by("admin", ask::Enrol{"sam", sam.SerializeAsString()}));
+  accepted(booking("others", {route("mon1", "cam1")}, in(1h), in(2h)));
+  SalvoRequest overriding = by("", ask::Unbook{"others"});
+  overriding.override_locks = true;
+  for (const SalvoRequest& request : {booking("a", {route("pgm", "cam1")}, in(3h), in(4h)), booking("a", {route("mon1", "first")}, in(3h), in(4h)),
+        booking("a", {route("mon1", "cam1")}, in(3h), in(4h), "first"), booking("a", {route("mon1", "cam1")}, in(47h), in(49h)), overriding})
+    EXPECT_THAT(refusal(own("sam", request)), testing::StartsWith("not allowed"));
+  accepted(own("sam", booking("a", {route("mon1", "cam1")}, in(3h), in(4h))));
+  accepted(by("admin", ask::Revoke{"sam"}));
+  run(1s);
+  EXPECT_EQ(seen("a").stage, BookingStage::cancelled);
+  EXPECT_EQ(seen("others").stage, BookingStage::booked);
+}
+
+TEST_F(Bookings, ItOutlastsAPowerCutAndSaysWhatWasMissed) {
+  const PlantTime now = in(0s);
+  accepted(booking("missed", {route("mon1", "cam1")}, now + 4s, now + 8s));
+  accepted(booking("late", {route("mon2", "cam2")}, now + 8s, now + 1h));
+  for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
+  run_to(now + 10s);
+  for (const ProcessId replica : plant.replicas) sim.start(replica);
+  run(8s);
+  EXPECT_EQ(playing("mon1") + playing("mon2"), "-cam2");
+  EXPECT_EQ(seen("missed").stage, BookingStage::missed);
+  EXPECT_GT(first_route("late").start().time(), epoch_ns(now + 10s));
+
+  registry::State copy;
+  std::vector<std::string> pieces;
+  const ProcessId replica = follower();
+  on(replica, [&](LocalTime time) {
+    auto next = registry(replica).wake(time).state.snapshot();
+    while (auto piece = next()) pieces.push_back(*piece);
+  });
+  run(10ms);
+  copy.restore(pieces);
+  ASSERT_EQ(copy.bookings()->size(), 2);
+  EXPECT_EQ(copy.bookings()->at("late")->SerializeAsString(), seen("late").booking->SerializeAsString());
+}
+
+// The leader dies around the moments at which it sends a salvo, and at which that cuts.
+TEST_F(Bookings, EachStepIsTakenOnceWheneverTheLeaderIsLost) {
+  std::mt19937 random(7);
+  for (int round = 0; round < 16; ++round) {
+    const PlantTime start = in(3s);
+    const PlantTime end = start + 5s;
+    accepted(booking("match", {route("mon1", "cam1")}, start, end));
+    const PlantTime edge = round % 2 == 0 ? start : end;
+    run_to(edge - (round % 4 < 2 ? 2s : 0s) + 1ms * (random() % 160));
+    const ProcessId lost = leader();
+    sim.kill(lost, true);
+    run(1s);
+    sim.start(lost);
+    run_to(end + 5s);
+    const pb::Booking::Route done = first_route("match");
+    ASSERT_EQ(done.start().time(), epoch_ns(start)) << round;
+    ASSERT_EQ(done.end().time(), epoch_ns(end)) << round;
+    ASSERT_EQ(salvos_of_bookings(), 2 * (round + 1));
+    ASSERT_EQ(playing("mon1"), "-");
+  }
+}
+
+// Against a count of the cameras and monitors in each hour.
+TEST_F(Bookings, ExactlyThoseThatFitAreAccepted) {
+  struct Held {
+    unsigned monitor, camera, from, to;
+  };
+  std::map<std::string, Held> held;
+  std::mt19937 random(3);
+  const PlantTime day = in(24h);
+  int refused = 0;
+  for (int round = 0; round < 400; ++round) {
+    const std::string name = std::to_string(random() % 30);
+    if (random() % 6 == 0) {
+      ASSERT_EQ(submit(by("ada", ask::Unbook{name}))->outcome == Outcome::accepted, held.erase(name) == 1);
+      continue;
+    }
+    Held asked{.monitor = static_cast<unsigned>(1 + random() % 5), .camera = static_cast<unsigned>(1 + random() % 4), .from = static_cast<unsigned>(random() % 24)};
+    asked.to = asked.from + 1 + random() % 4;
+    bool fits = true;
+    for (unsigned hour = asked.from; hour < asked.to; ++hour) {
+      std::set<unsigned> cameras{asked.camera};
+      for (const auto& [other_name, other] : held) {
+        if (other_name == name || hour < other.from || hour >= other.to) continue;
+        cameras.insert(other.camera);
+        fits = fits && other.monitor != asked.monitor && cameras.size() <= 2;
+      }
+    }
+    const Answer answer = submit(booking(name, {route(fmt::format("mon{}", asked.monitor), fmt::format("cam{}", asked.camera))},
+                                         day + 1h * asked.from, day + 1h * asked.to));
+    ASSERT_EQ(answer->outcome == Outcome::accepted, fits) << round << ' ' << answer->reason;
+    if (fits) held[name] = asked;
+    refused += fits ? 0 : 1;
+  }
+  EXPECT_GT(refused, 50);
+}
+
+}  // namespace
+}  // namespace fabric::test
