@@ -401,6 +401,44 @@ paths:
       parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FireRequest"}}}}
       responses: *change
+  /api/v1/bookings:
+    get:
+      operationId: listBookings
+      summary: The bookings, in the order of their starts
+      parameters:
+        - {name: since, in: query, description: Only those that end after this time, schema: {$ref: "#/components/schemas/Date"}}
+        - {name: until, in: query, description: Only those that start before it, schema: {$ref: "#/components/schemas/Date"}}
+        - {name: trouble, in: query, description: Only those in trouble that have yet to end, schema: {type: boolean}}
+      responses:
+        "200":
+          description: As this replica has them
+          headers: *read
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Booking"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/bookings/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getBooking
+      summary: A booking, and what became of each route
+      responses:
+        "200":
+          description: As this replica has it
+          headers: *read
+          content: {application/json: {schema: {$ref: "#/components/schemas/Booking"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: book
+      summary: Make a booking, or change one. If it is accepted, any `reason` is a warning
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BookRequest"}}}}
+      responses: *change
+    delete:
+      operationId: unbook
+      summary: Cancel a booking, or end it now
+      parameters:
+        - {name: id, in: query, description: As a salvo's, schema: {type: string}}
+        - {name: override, in: query, description: Even if it is another's, schema: {type: boolean}}
+      responses: *change
   /api/v1/me:
     get:
       operationId: whoAmI
@@ -870,6 +908,7 @@ components:
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
         users: {type: array, items: {$ref: "#/components/schemas/User"}}
+        bookings: {type: array, items: {type: object}, description: The terms of those that are still to end}
         panel_numbers:
           type: object
           description: Names, in the order of their numbers
@@ -999,7 +1038,7 @@ components:
                   entry_ms: {type: [number, "null"]}
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
-        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge, enrol, revoke]}
+        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge, enrol, revoke, book, unbook]}
         subject: {type: string, description: "A saved salvo's name, or the id undone"}
         refusal: {enum: [invalid, id_reused, too_late, unavailable]}
         reason: {type: string}
@@ -1087,6 +1126,58 @@ components:
         description: {type: string, maxLength: 256}
         require: {enum: [all, any], default: all}
         revision: {type: integer, description: "Refused unless it is still at this one; 0 if it must be new"}
+    Date:
+      type: string
+      description: A date and time by the plant's clock, or in ISO 8601 with an offset, or SECONDS:NANOSECONDS
+      examples: ["2027-03-01 19:45"]
+    BookRequest:
+      type: object
+      additionalProperties: false
+      description: A new one needs routes and an end, and starts now by default. In a change, what is left out stays
+      properties:
+        id: *id
+        routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
+        start: {$ref: "#/components/schemas/Date"}
+        end: {$ref: "#/components/schemas/Date"}
+        then: {type: [string, "null"], description: "The source that follows it, or null to disconnect"}
+        description: {type: string, maxLength: 256}
+        new: {type: boolean, description: Refused if a booking of that name has yet to end}
+        override: {type: boolean, description: Even if it is another's}
+        dry_run: {type: boolean}
+    Booking:
+      type: object
+      required: [name, owner, status, start, end, local_start, local_end, description, then, routes]
+      properties:
+        name: {type: string}
+        owner: {type: string}
+        status: {enum: [booked, starting, started, ending, ended, missed, cancelled]}
+        trouble: {type: string, description: "What has gone wrong, or will unless something changes"}
+        start: {type: string, description: "SECONDS:NANOSECONDS"}
+        end: {type: string}
+        cancelled: {type: string}
+        local_start: {type: string, description: "In ISO 8601, by the plant's clock"}
+        local_end: {type: string}
+        local_cancelled: {type: string}
+        cancelled_by: {type: string}
+        description: {type: string}
+        then: {type: [string, "null"]}
+        routes:
+          type: array
+          items:
+            type: object
+            required: [destination, levels, start, end]
+            properties:
+              destination: {type: string}
+              levels: {type: object, additionalProperties: {type: [string, "null"]}}
+              start: &step
+                type: object
+                required: [state]
+                properties:
+                  state: {enum: [waiting, sent, cut, left]}
+                  time: {type: string, description: Of the cut}
+                  salvo: {type: string}
+                  reason: {type: string, description: "Why it waits, was left, or cut late"}
+              end: *step
     FireRequest:
       type: object
       additionalProperties: false

@@ -115,6 +115,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Changing credentials on air](credentials.md)
 - [Encrypted links, and venues that dial in](venues.md)
 - [People have names and limits](named-users.md)
+- [Bookings](bookings.md)
 - [The console](console.md)
 - [The console airs only what was chosen](console-slips.md)
 - [What Enter means in a search](console-search.md)

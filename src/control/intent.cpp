@@ -16,7 +16,9 @@ std::string_view subject_of(const Intent& intent) {
             [](const ask::NewEdition& edition) { return Text(edition.summary); },
             [](const ask::Acknowledge&) { return Text(); },
             [](const ask::Enrol& enrol) { return Text(enrol.name); },
-            [](const ask::Revoke& revoke) { return Text(revoke.name); }, [](const ask::Book& book) { return Text(book.name); }, [](const ask::Unbook& unbook) { return Text(unbook.name); }},
+            [](const ask::Revoke& revoke) { return Text(revoke.name); },
+            [](const ask::Book& book) { return Text(book.name); },
+            [](const ask::Unbook& unbook) { return Text(unbook.name); }},
       intent);
 }
 
@@ -64,7 +66,10 @@ void encode(const Intent& intent, pb::Intent& out) {
                      out.set_revision(edition.running);
                    },
                    [&](const ask::Enrol& enrol) { out.set_routes(enrol.changes); },
-[&](const ask::Book& book) { out.set_routes(book.changes); out.set_latest(book.is_new); },
+                   [&](const ask::Book& book) {
+                     out.set_routes(book.changes);
+                     out.set_latest(book.is_new);
+                   },
                    [](const auto& /*has only a subject*/) {}},
              intent);
 }
@@ -105,8 +110,10 @@ Intent decode(const pb::Intent& intent) {
       return ask::Enrol{subject, intent.routes()};
     case Verb::revoke:
       return ask::Revoke{subject};
-case Verb::book: return ask::Book{subject, intent.routes(), intent.latest()};
-case Verb::unbook: return ask::Unbook{subject};
+    case Verb::book:
+      return ask::Book{subject, intent.routes(), intent.latest()};
+    case Verb::unbook:
+      return ask::Unbook{subject};
   }
   return ask::Take{};
 }

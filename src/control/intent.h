@@ -96,9 +96,9 @@ struct Unbook {
 
 }  // namespace ask
 
-using Intent =
-    std::variant<ask::Take, ask::Fire, ask::Undo, ask::Lock, ask::Unlock, ask::Save, ask::Erase, ask::Drain,
-                 ask::Undrain, ask::NewEdition, ask::Acknowledge, ask::Enrol, ask::Revoke, ask::Book, ask::Unbook>;
+using Intent = std::variant<ask::Take, ask::Fire, ask::Undo, ask::Lock, ask::Unlock, ask::Save, ask::Erase,
+                            ask::Drain, ask::Undrain, ask::NewEdition, ask::Acknowledge, ask::Enrol,
+                            ask::Revoke, ask::Book, ask::Unbook>;
 
 // An intent's kind, in the same order. These numbers are stored.
 enum class Verb : std::uint8_t {
@@ -129,10 +129,12 @@ constexpr bool is_edit(Verb verb) { return verb >= Verb::lock; }
 constexpr bool is_of_a_booking(Verb verb) { return verb == Verb::book || verb == Verb::unbook; }
 
 // A new verb starts closed.
-constexpr bool is_for_admins(Verb verb) { return verb > Verb::erase && verb != Verb::acknowledge && !is_of_a_booking(verb); }
+constexpr bool is_for_admins(Verb verb) {
+  return verb > Verb::erase && verb != Verb::acknowledge && !is_of_a_booking(verb);
+}
 
-// What the record says that it concerned: a saved salvo or booking, a process, a user, the salvo undone, or a change's
-// summary.
+// What the record says that it concerned: a saved salvo or booking, a process, a user, the salvo undone, or a
+// change's summary.
 std::string_view subject_of(const Intent& intent);
 
 // Null unless it is a drain or a change to the plant.

@@ -21,7 +21,8 @@ std::optional<PlantTime> read_date(const TimeZone& zone, std::string text) {
   const auto reads_so = [&](Nanos later) { return text.starts_with(zone.format("%F %H:%M", *time + later)); };
   if (!reads_so(0ns)) throw std::invalid_argument(fmt::format("the clocks go forward over {}", text));
   if (reads_so(30min) || reads_so(1h) || reads_so(2h))
-    throw std::invalid_argument(fmt::format("the clocks read {0} twice; add the offset, as in \"{0}{1}\"", text, zone.format("%Ez", *time)));
+    throw std::invalid_argument(fmt::format("the clocks read {0} twice; add the offset, as in \"{0}{1}\"",
+                                            text, zone.format("%Ez", *time)));
   return time;
 }
 

@@ -19,7 +19,8 @@ TEST(Dates, AreReadByTheZoneUnlessTheyHaveAnOffset) {
 }
 
 TEST(Dates, NoneIsGuessed) {
-  for (const char* text : {"", "14:00", "2027-02-30 14:00", "2027-07-01 25:00", "01-07-2027 14:00", "2027-07-01 14", "infinite-future"})
+  for (const char* text : {"", "14:00", "2027-02-30 14:00", "2027-07-01 25:00", "01-07-2027 14:00",
+                           "2027-07-01 14", "infinite-future"})
     EXPECT_EQ(in_utc(text), "no date") << text;
   EXPECT_THROW(in_utc("2027-03-28 01:30"), std::invalid_argument);
   EXPECT_THROW(in_utc("2027-10-31 01:30"), std::invalid_argument);

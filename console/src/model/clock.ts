@@ -43,7 +43,10 @@ export class WallClock {
 
   /** YYYY-MM-DD. */
   day(time: number): string | undefined {
-    return this.format && new Date(time - this.taiOffset * 1e3).toLocaleDateString("sv-SE", { timeZone: this.zone });
+    return (
+      this.format &&
+      new Date(time - this.taiOffset * 1e3).toLocaleDateString("sv-SE", { timeZone: this.zone })
+    );
   }
 
   /** Every zone's day begins on a quarter of an hour, but not always at 00:00. */

@@ -142,7 +142,11 @@ export async function deliver(
     sent.sendings += 1;
     const [answer, ...others] = await askOneOrTwo(replicas.all, (url) =>
       method === "DELETE"
-        ? replicas.ask<Partial<Verdict>>(`${path}${path.includes("?") ? "&" : "?"}id=${id}`, { method, url, deadline })
+        ? replicas.ask<Partial<Verdict>>(`${path}${path.includes("?") ? "&" : "?"}id=${id}`, {
+            method,
+            url,
+            deadline,
+          })
         : replicas.ask<Partial<Verdict>>(path, { method, url, deadline, body: { ...body, id } }),
     );
     mayAct ||= others.some((other) => !isVerdict(other) && !isTurnedAway(other));

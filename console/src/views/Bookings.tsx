@@ -17,15 +17,31 @@ function Terms({ booking, day }: { booking?: Booking; day: string }): React.JSX.
   const time = (name: "start" | "end", label: string, usual: string) => (
     <label>
       {label}{" "}
-      <input name={name} type="datetime-local" step="1" defaultValue={booking?.[`local_${name}`].slice(0, 19) ?? `${day}T${usual}`} required />
+      <input
+        name={name}
+        type="datetime-local"
+        step="1"
+        defaultValue={booking?.[`local_${name}`].slice(0, 19) ?? `${day}T${usual}`}
+        required
+      />
     </label>
   );
   return (
     <>
       {time("start", "Start", "12:00")}
       {time("end", "End", "14:00")}
-      <input name="then" aria-label="Then" placeholder="The source that follows; empty to disconnect" defaultValue={booking?.then ?? ""} />
-      <input name="description" aria-label="Description" placeholder="Description" defaultValue={booking?.description} />
+      <input
+        name="then"
+        aria-label="Then"
+        placeholder="The source that follows; empty to disconnect"
+        defaultValue={booking?.then ?? ""}
+      />
+      <input
+        name="description"
+        aria-label="Description"
+        placeholder="Description"
+        defaultValue={booking?.description}
+      />
     </>
   );
 }
@@ -34,7 +50,12 @@ function Terms({ booking, day }: { booking?: Booking; day: string }): React.JSX.
 function termsIn(field: Field, old?: Booking): Record<string, unknown> {
   const edited = (name: "start" | "end") =>
     old?.[`local_${name}`].slice(0, 19) === field(name).padEnd(19, ":00") ? undefined : field(name);
-  return { start: edited("start"), end: edited("end"), then: field("then") || null, description: field("description") };
+  return {
+    start: edited("start"),
+    end: edited("end"),
+    then: field("then") || null,
+    description: field("description"),
+  };
 }
 
 function NewBooking({ day, send, close }: { day: string; send: Send; close: () => void }): React.JSX.Element {
@@ -56,7 +77,9 @@ function NewBooking({ day, send, close }: { day: string; send: Send; close: () =
     <Dialog title="Book" close={close} submit={book}>
       <input name="name" aria-label="Name" placeholder="Name" required />
       <Terms day={day} />
-      <p className="booked-routes">{routes.map((route) => `${route.destination} ← ${describeRoute(route)}`).join("\n")}</p>
+      <p className="booked-routes">
+        {routes.map((route) => `${route.destination} ← ${describeRoute(route)}`).join("\n")}
+      </p>
     </Dialog>
   );
 }
@@ -67,11 +90,20 @@ function Details({ booking, send }: { booking: Booking; send: Send }): React.JSX
   const close = () => setAsking(undefined);
   const path = apiPath("bookings", booking.name);
   const step = ({ state, time, reason }: Step) =>
-    [state, time && `at ${clock.timecode(plantTime(time))}`, reason && `(${reason})`].filter(Boolean).join(" ");
+    [state, time && `at ${clock.timecode(plantTime(time))}`, reason && `(${reason})`]
+      .filter(Boolean)
+      .join(" ");
   const change = (field: Field) =>
-    send(`Change ${booking.name}`, { method: "PUT", path, body: { ...termsIn(field, booking), override: field("override") !== "" } });
+    send(`Change ${booking.name}`, {
+      method: "PUT",
+      path,
+      body: { ...termsIn(field, booking), override: field("override") !== "" },
+    });
   const cancel = (field: Field) =>
-    send(`Cancel ${booking.name}`, { method: "DELETE", path: field("override") ? `${path}?override=true` : path });
+    send(`Cancel ${booking.name}`, {
+      method: "DELETE",
+      path: field("override") ? `${path}?override=true` : path,
+    });
   const override = (
     <label>
       <input type="checkbox" name="override" /> Override, if you are not {booking.owner}
@@ -82,8 +114,9 @@ function Details({ booking, send }: { booking: Booking; send: Send }): React.JSX
       <header>
         <h2>{booking.name}</h2>
         <small className="grow">
-          {booking.status} · {booking.owner} · {clock.dateAndTime(plantTime(booking.start))} to {clock.dateAndTime(plantTime(booking.end))} · then{" "}
-          {booking.then ?? "disconnected"} {booking.cancelled_by && `· cancelled by ${booking.cancelled_by}`} {booking.description}
+          {booking.status} · {booking.owner} · {clock.dateAndTime(plantTime(booking.start))} to{" "}
+          {clock.dateAndTime(plantTime(booking.end))} · then {booking.then ?? "disconnected"}{" "}
+          {booking.cancelled_by && `· cancelled by ${booking.cancelled_by}`} {booking.description}
         </small>
         {isOpen(booking) && <button onClick={() => setAsking("change")}>Change</button>}
         {isOpen(booking) && <button onClick={() => setAsking("cancel")}>Cancel booking</button>}
@@ -119,7 +152,15 @@ function Details({ booking, send }: { booking: Booking; send: Send }): React.JSX
   );
 }
 
-function Day({ day, now, choose }: { day: string; now: number; choose: (day?: string) => void }): React.JSX.Element {
+function Day({
+  day,
+  now,
+  choose,
+}: {
+  day: string;
+  now: number;
+  choose: (day?: string) => void;
+}): React.JSX.Element {
   const session = useSession();
   const { clock, plant } = session;
   const [from, to] = [clock.startOfDay(day), clock.startOfDay(dayAfter(day, 1))];
@@ -128,7 +169,8 @@ function Day({ day, now, choose }: { day: string; now: number; choose: (day?: st
   const [adding, setAdding] = useState(false);
   const send: Send = async (title, change) => {
     const verdict = await session.change(title, change);
-    if (verdict.outcome === "accepted" && verdict.reason) session.notices.insist(`${title}: ${verdict.reason}.`);
+    if (verdict.outcome === "accepted" && verdict.reason)
+      session.notices.insist(`${title}: ${verdict.reason}.`);
     await list.refresh();
     return complaint(verdict);
   };
@@ -142,16 +184,34 @@ function Day({ day, now, choose }: { day: string; now: number; choose: (day?: st
         <header>
           <h2>Bookings</h2>
           <small className="grow">Times are {plant.time_zone}.</small>
-          <button aria-label="The day before" onClick={() => choose(dayAfter(day, -1))}>‹</button>
-          <input type="date" aria-label="Day" value={day} max="2199-12-31" onChange={(event) => choose(event.target.value || undefined)} />
-          <button aria-label="The day after" onClick={() => choose(dayAfter(day, 1))}>›</button>
+          <button aria-label="The day before" onClick={() => choose(dayAfter(day, -1))}>
+            ‹
+          </button>
+          <input
+            type="date"
+            aria-label="Day"
+            value={day}
+            max="2199-12-31"
+            onChange={(event) => choose(event.target.value || undefined)}
+          />
+          <button aria-label="The day after" onClick={() => choose(dayAfter(day, 1))}>
+            ›
+          </button>
           <button onClick={() => choose()}>Today</button>
-          <button className="primary" onClick={() => setAdding(true)}>Book the preset</button>
+          <button className="primary" onClick={() => setAdding(true)}>
+            Book the preset
+          </button>
         </header>
         <div className="day">
           <div className="lane hours">
             <b />
-            <div>{hours.map((hour) => <time key={hour} style={at(hour)}>{clock.timecode(hour).slice(0, 2)}</time>)}</div>
+            <div>
+              {hours.map((hour) => (
+                <time key={hour} style={at(hour)}>
+                  {clock.timecode(hour).slice(0, 2)}
+                </time>
+              ))}
+            </div>
           </div>
           {lanes.map(([destination, bars], place) => (
             <div className="lane" key={place} data-name={destination}>
@@ -173,7 +233,9 @@ function Day({ day, now, choose }: { day: string; now: number; choose: (day?: st
               </div>
             </div>
           ))}
-          {lanes.length === 0 && <p className="empty">{list.refusal ?? list.emptyText("Nothing is booked on this day.")}</p>}
+          {lanes.length === 0 && (
+            <p className="empty">{list.refusal ?? list.emptyText("Nothing is booked on this day.")}</p>
+          )}
         </div>
       </section>
       {chosen && <Details key={chosen.name} booking={chosen} send={send} />}

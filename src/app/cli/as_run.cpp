@@ -53,7 +53,8 @@ struct AsRunCommand {
     app.add_option("destination", destination, "Only this one's");
     app.add_option("--who", user, "Only this user's takes");
     app.add_flag("--takes", only_takes, "Only takes, without outages and starts");
-    app.add_option("--since", since, "From this time (19:45:10, '2027-03-01 19:45'), or this long ago (90s, 5m, 2h)");
+    app.add_option("--since", since,
+                   "From this time (19:45:10, '2027-03-01 19:45'), or this long ago (90s, 5m, 2h)");
     app.add_option("--until", until, "Up to such a time");
     app.add_option("--limit", limit, "The latest so many lines (50; with --csv, 100000; with --since, all)")
         ->check(CLI::Range(1, kMostLines).description(""));

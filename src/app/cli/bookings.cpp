@@ -21,7 +21,8 @@ std::string to_the_second(const boost::json::value& row, std::string_view key) {
 std::string describe_step(const boost::json::value& step) {
   const std::string reason = text_of(step, "reason");
   const std::string time = clock_time(text_of(step, "time"));
-  return text_of(step, "state") + (time.empty() ? "" : " at " + time) + (reason.empty() ? "" : " (" + reason + ")");
+  return text_of(step, "state") + (time.empty() ? "" : " at " + time) +
+         (reason.empty() ? "" : " (" + reason + ")");
 }
 
 void print_bookings(const boost::json::array& rows) {
@@ -30,9 +31,11 @@ void print_bookings(const boost::json::array& rows) {
     const boost::json::array& routes = row.at("routes").as_array();
     std::string note = text_of(row, "trouble");
     if (note.empty() && !text_of(row, "cancelled").empty())
-      note = fmt::format("cancelled at {} by {}", to_the_second(row, "cancelled"), text_of(row, "cancelled_by"));
-    table.push_back({text_of(row, "name"), text_of(row, "owner"), to_the_second(row, "start"), to_the_second(row, "end"),
-                     text_of(row, "status"), std::to_string(routes.size()), note.empty() ? text_of(row, "description") : note});
+      note =
+          fmt::format("cancelled at {} by {}", to_the_second(row, "cancelled"), text_of(row, "cancelled_by"));
+    table.push_back({text_of(row, "name"), text_of(row, "owner"), to_the_second(row, "start"),
+                     to_the_second(row, "end"), text_of(row, "status"), std::to_string(routes.size()),
+                     note.empty() ? text_of(row, "description") : note});
   }
   print_table(table);
 }
@@ -42,13 +45,21 @@ struct Book {
   void declare(CLI::App& app) {
     app.add_option("name", name, "The booking's name")->required();
     auto* listed = app.add_option("route", routes, "Each route")->type_name("DESTINATION=SOURCE");
-    app.add_option("--file", file, "Or a CSV sheet or JSON list of routes")->type_name("FILE")->excludes(listed);
-    app.add_option("--start", start, kIsNew ? "Such as '2027-03-01 14:00' or 'tomorrow 14:00' (now)" : "A new start")->type_name("TIME");
-    app.add_option("--end", end, "The same, or a time of day or a length (2h) after the start")->type_name("TIME")->required(kIsNew);
-    app.add_option("--then", then, "The source that follows it, or (none) to disconnect, as by default")->type_name("SOURCE");
+    app.add_option("--file", file, "Or a CSV sheet or JSON list of routes")
+        ->type_name("FILE")
+        ->excludes(listed);
+    app.add_option("--start", start,
+                   kIsNew ? "Such as '2027-03-01 14:00' or 'tomorrow 14:00' (now)" : "A new start")
+        ->type_name("TIME");
+    app.add_option("--end", end, "The same, or a time of day or a length (2h) after the start")
+        ->type_name("TIME")
+        ->required(kIsNew);
+    app.add_option("--then", then, "The source that follows it, or (none) to disconnect, as by default")
+        ->type_name("SOURCE");
     app.add_option("--description", description, "What it is for");
     app.add_flag("--dry-run", options.dry_run, "Check it and change nothing");
-    if (!kIsNew) app.add_flag("--override", options.override_locks, "Even if it is someone else's; it becomes yours");
+    if (!kIsNew)
+      app.add_flag("--override", options.override_locks, "Even if it is someone else's; it becomes yours");
     declare_edit_options(app, options);
   }
 
@@ -56,7 +67,8 @@ struct Book {
     boost::json::array list;
     for (const std::string& route : routes) {
       const std::size_t equals = route.find('=');
-      if (equals == std::string::npos) throw Failure(Exit::usage, fmt::format("write DESTINATION=SOURCE, not \"{}\"", route));
+      if (equals == std::string::npos)
+        throw Failure(Exit::usage, fmt::format("write DESTINATION=SOURCE, not \"{}\"", route));
       list.push_back({{"destination", route.substr(0, equals)}, {"source", route.substr(equals + 1)}});
     }
     return list;
@@ -68,13 +80,15 @@ struct Book {
       from = start == "now" ? replicas.start().time : coming_time(replicas, "--start", start);
       terms["start"] = for_the_api(*from);
     } else if (!kIsNew) {
-      from = PlantTime{Nanos{api::read_time_ns("start", text_of(replicas.read_confirmed(booking_path(name)), "start"))}};
+      from = PlantTime{
+          Nanos{api::read_time_ns("start", text_of(replicas.read_confirmed(booking_path(name)), "start"))}};
     }
     if (!end.empty()) terms["end"] = for_the_api(coming_time(replicas, "--end", end, from));
   }
 
   Exit run() const {
-    if (kIsNew && routes.empty() && file.empty()) throw Failure(Exit::usage, "give routes, such as pgm=cam1, or --file");
+    if (kIsNew && routes.empty() && file.empty())
+      throw Failure(Exit::usage, "give routes, such as pgm=cam1, or --file");
     boost::json::object terms{{"new", kIsNew}};
     if (!routes.empty()) terms["routes"] = listed_routes();
     if (!file.empty()) terms["routes"] = read_salvo_file(file, options.client).salvo["routes"];
@@ -82,7 +96,8 @@ struct Book {
     if (description) terms["description"] = *description;
     Replicas replicas(options.client);
     add_times(replicas, terms);
-    return report_salvo(ask_change(replicas, "PUT", booking_path(name), std::move(terms), options), options.client.json);
+    return report_salvo(ask_change(replicas, "PUT", booking_path(name), std::move(terms), options),
+                        options.client.json);
   }
 
   std::string name;
@@ -111,8 +126,12 @@ struct Unbook {
 struct ListBookings {
   void declare(CLI::App& app) {
     auto* one = app.add_option("name", name, "Show what becomes of each route of this one");
-    app.add_option("--since", since, "Those that end after this date and time, or this long ago (24h)")->type_name("TIME")->excludes(one);
-    app.add_option("--until", until, "Those that start before this date and time, or within so long")->type_name("TIME")->excludes(one);
+    app.add_option("--since", since, "Those that end after this date and time, or this long ago (24h)")
+        ->type_name("TIME")
+        ->excludes(one);
+    app.add_option("--until", until, "Those that start before this date and time, or within so long")
+        ->type_name("TIME")
+        ->excludes(one);
     app.add_flag("--check", check, "Exit 8 if one that has yet to end is in trouble");
     declare_options(app, client);
   }
@@ -120,10 +139,12 @@ struct ListBookings {
   static void print_routes(const boost::json::value& booking) {
     std::vector<Cells> table{{"DESTINATION", "SOURCES", "START", "END"}};
     for (const boost::json::value& route : booking.at("routes").as_array())
-      table.push_back({text_of(route, "destination"), describe_route(route.at("levels")), describe_step(route.at("start")), describe_step(route.at("end"))});
+      table.push_back({text_of(route, "destination"), describe_route(route.at("levels")),
+                       describe_step(route.at("start")), describe_step(route.at("end"))});
     std::cout << '\n';
     print_table(table);
-    if (const std::string then = text_of(booking, "then"); !then.empty()) std::cout << "then " << printable_line(then) << '\n';
+    if (const std::string then = text_of(booking, "then"); !then.empty())
+      std::cout << "then " << printable_line(then) << '\n';
   }
 
   Exit run() const {
@@ -138,7 +159,8 @@ struct ListBookings {
     if (!client.json && !name.empty()) print_routes(found);
     const auto is_in_trouble = [](const boost::json::value& row) {
       const std::string status = text_of(row, "status");
-      return status != "ended" && status != "missed" && status != "cancelled" && !text_of(row, "trouble").empty();
+      return status != "ended" && status != "missed" && status != "cancelled" &&
+             !text_of(row, "trouble").empty();
     };
     return check && std::ranges::any_of(rows, is_in_trouble) ? Exit::unhealthy : all_printed();
   }
@@ -153,10 +175,12 @@ struct ListBookings {
 }  // namespace
 
 void add_bookings(Commands& commands) {
-  commands.add<Book<true>>("book", "Book routes, and the capacity for them, from a start to an end",
-                           "  fabric book early mon1=cam2 --start 'tomorrow 12:00' --end 14:30 --dir run\n"
-                           "  fabric book late --file examples/salvo.csv --start 'tomorrow 15:00' --end 2h --dir run");
-  commands.add<Book<false>>("rebook", "Change a booking; what you leave out stays", "  fabric rebook early --end 15:00 --dir run");
+  commands.add<Book<true>>(
+      "book", "Book routes, and the capacity for them, from a start to an end",
+      "  fabric book early mon1=cam2 --start 'tomorrow 12:00' --end 14:30 --dir run\n"
+      "  fabric book late --file examples/salvo.csv --start 'tomorrow 15:00' --end 2h --dir run");
+  commands.add<Book<false>>("rebook", "Change a booking; what you leave out stays",
+                            "  fabric rebook early --end 15:00 --dir run");
   commands.add<ListBookings>("bookings", "List the bookings, or show one",
                              "  fabric bookings --dir run\n"
                              "  fabric bookings early --dir run");

@@ -31,7 +31,8 @@ struct Moment {
 // A date and time, where the date may be a word. The plant's zone must be known by now.
 std::optional<PlantTime> read_dated(const std::string& option, std::string given, PlantTime now) try {
   const TimeZone& zone = plant_time_zone();
-  for (const auto& [word, days] : {std::pair<std::string_view, int>{"yesterday", -1}, {"today", 0}, {"tomorrow", 1}}) {
+  for (const auto& [word, days] :
+       {std::pair<std::string_view, int>{"yesterday", -1}, {"today", 0}, {"tomorrow", 1}}) {
     if (!given.starts_with(word)) continue;
     const PlantTime noon = zone.parse("%Y-%m-%d %H", zone.format("%F 12", now)).value_or(now);
     given.replace(0, word.size(), zone.format("%F", noon + days * 24h));
@@ -47,7 +48,8 @@ std::optional<Nanos> read_time_of_day(const std::string& given) {
   static const std::regex kTimeOfDay(R"(([01]?\d|2[0-3]):([0-5]\d)(:([0-5]\d(\.\d{1,9})?))?)");
   std::smatch parts;
   if (!std::regex_match(given, parts, kTimeOfDay)) return std::nullopt;
-  return length((std::stod(parts[1]) * 60 + std::stod(parts[2])) * 60 + (parts[4].matched ? std::stod(parts[4]) : 0));
+  return length((std::stod(parts[1]) * 60 + std::stod(parts[2])) * 60 +
+                (parts[4].matched ? std::stod(parts[4]) : 0));
 }
 
 std::optional<Nanos> read_length(const std::string& given) {
@@ -74,8 +76,9 @@ Moment read_moment(const std::string& option, const std::string& given,
   }
   if (const auto ago = read_length(given)) return {now() - *ago};
   if (const auto time = is_date ? read_dated(option, given, now()) : std::nullopt) return {*time};
-  throw Failure(Exit::usage,
-                option + " takes a time of day (19:45:10), a date and time ('2027-03-01 19:45'), how long ago (90s, 5m, 2h), or SECONDS:NANOSECONDS");
+  throw Failure(Exit::usage, option +
+                                 " takes a time of day (19:45:10), a date and time ('2027-03-01 19:45'), how "
+                                 "long ago (90s, 5m, 2h), or SECONDS:NANOSECONDS");
 }
 
 }  // namespace
@@ -104,14 +107,17 @@ std::string past_time(Replicas& replicas, const std::string& option, const std::
   return for_the_api(read_moment(option, given, [&] { return replicas.start().time; }).time);
 }
 
-PlantTime coming_time(Replicas& replicas, const std::string& option, const std::string& given, std::optional<PlantTime> from) {
+PlantTime coming_time(Replicas& replicas, const std::string& option, const std::string& given,
+                      std::optional<PlantTime> from) {
   const PlantTime now = replicas.start().time;  // first, since the answer names the zone
   if (const auto time = read_plant_time(option, given)) return *time;
   if (const auto later = read_length(given)) return from.value_or(now) + *later;
-  if (const auto of_day = read_time_of_day(given)) return plant_time_zone().next_time(*of_day, from.value_or(now));
+  if (const auto of_day = read_time_of_day(given))
+    return plant_time_zone().next_time(*of_day, from.value_or(now));
   if (const auto time = read_dated(option, given, now)) return *time;
-  throw Failure(Exit::usage,
-                option + " takes a date and time ('2027-03-01 23:00', 'tomorrow 14:00'), a time of day, or a length (30m, 8h, 3d)");
+  throw Failure(Exit::usage, option +
+                                 " takes a date and time ('2027-03-01 23:00', 'tomorrow 14:00'), a time of "
+                                 "day, or a length (30m, 8h, 3d)");
 }
 
 Period read_period(Replicas& replicas, const std::string& since, const std::string& until) {

@@ -17,9 +17,10 @@ std::string clock_time(const std::string& plant_time);
 // that long ago. A date may go before the time of day.
 std::string past_time(Replicas& replicas, const std::string& option, const std::string& given);
 
-// A time to come: a date and time by the plant's clock, or else the next such time of day, or a length such as
-// "8h". Those two count `from` now, unless it is given.
-PlantTime coming_time(Replicas& replicas, const std::string& option, const std::string& given, std::optional<PlantTime> from = {});
+// A time to come: a date and time by the plant's clock, or else the next such time of day, or a length such
+// as "8h". Those two count `from` now, unless it is given.
+PlantTime coming_time(Replicas& replicas, const std::string& option, const std::string& given,
+                      std::optional<PlantTime> from = {});
 
 std::string for_the_api(PlantTime time);
 

@@ -151,7 +151,9 @@ Answer ask_change(Replicas& replicas, const std::string& method, std::string tar
   if (!options.timecode.empty()) salvo.erase("frame");
   if (options.frame) salvo["frame"] = *options.frame;
   if (options.delay_s) salvo["frame"] = frame_after(replicas, *options.delay_s);
-  if (!options.at.empty()) salvo["frame"] = frame_at(coming_time(replicas, "--at", options.at) - 1ns, replicas.start().house_rate).value + 1;
+  if (!options.at.empty())
+    salvo["frame"] =
+        frame_at(coming_time(replicas, "--at", options.at) - 1ns, replicas.start().house_rate).value + 1;
   if (!options.require.empty()) salvo["require"] = options.require;
   for (const std::string& key : options.denied) salvo.erase(key);
   if (options.force) salvo["force"] = true;
@@ -159,7 +161,9 @@ Answer ask_change(Replicas& replicas, const std::string& method, std::string tar
   if (!options.timecode.empty()) salvo["timecode"] = options.timecode;
   if (options.override_locks) salvo["override"] = true;
   const bool in_query = method == "DELETE";
-  if (in_query) target += "?id=" + percent_encoded(text_of(salvo, "id")) + (options.override_locks ? "&override=true" : "");
+  if (in_query)
+    target +=
+        "?id=" + percent_encoded(text_of(salvo, "id")) + (options.override_locks ? "&override=true" : "");
 
   try {
     Answer answer = replicas.ask(method, target, in_query ? "" : json::serialize(salvo));

@@ -20,15 +20,16 @@ struct Invite {
   void declare(CLI::App& app) {
     app.add_option("host", host, "A `host` of the plant file, whose links have a `dial`")->required();
     auto* lasting = app.add_option("--hours", hours, "How long the invitation can be used")
-        ->capture_default_str()
-        ->check(CLI::Range(0.0003, 2160.0));
+                        ->capture_default_str()
+                        ->check(CLI::Range(0.0003, 2160.0));
     app.add_option("--expires", expires, "Or until this date and time")->type_name("TIME")->excludes(lasting);
     declare_options(app, client);
   }
 
   Exit run() {
     Replicas replicas(client);
-    if (!expires.empty()) hours = (coming_time(replicas, "--expires", expires) - replicas.start().time) / 1.0h;
+    if (!expires.empty())
+      hours = (coming_time(replicas, "--expires", expires) - replicas.start().time) / 1.0h;
     const boost::json::object order{{"expires_in_s", std::llround(hours * 3600)}};
     const boost::json::value answer =
         replicas.ask("POST", host_target(host) + "/invitation", serialize(order)).body;

@@ -62,9 +62,10 @@ std::string unknown_command(const CLI::App& app, std::string_view given) {
 }
 
 void add_clients(Commands& commands) {
-  for (const auto add : {add_take, add_salvo, add_lookup_and_cancel, add_saved, add_locks, add_bookings, add_users,
-                         add_hosts, add_history, add_as_run, add_status, add_watch, add_why, add_drain,
-                         add_measure, add_apply, add_export, add_recovery, add_unpack, add_check})
+  for (const auto add : {add_take,   add_salvo, add_lookup_and_cancel, add_saved,  add_locks,  add_bookings,
+                         add_users,  add_hosts, add_history,           add_as_run, add_status, add_watch,
+                         add_why,    add_drain, add_measure,           add_apply,  add_export, add_recovery,
+                         add_unpack, add_check})
     add(commands);
 }
 

@@ -32,10 +32,13 @@ void declare_options(CLI::App& app, FireOptions& options) {
                  ->type_name("SECONDS")
                  ->check(CLI::Range(0.0, 1e7).description(""))
                  ->excludes(frame);
-  auto* timecode = app.add_option("--timecode", options.timecode, "Cut when the clock reads this, in the plant's time zone")
-      ->type_name("HH:MM:SS:FF")
-      ->excludes(frame, in);
-  app.add_option("--at", options.at, "Cut at this date and time, such as 'tomorrow 14:00'")->type_name("TIME")->excludes(frame, in, timecode);
+  auto* timecode = app.add_option("--timecode", options.timecode,
+                                  "Cut when the clock reads this, in the plant's time zone")
+                       ->type_name("HH:MM:SS:FF")
+                       ->excludes(frame, in);
+  app.add_option("--at", options.at, "Cut at this date and time, such as 'tomorrow 14:00'")
+      ->type_name("TIME")
+      ->excludes(frame, in, timecode);
   declare_route_options(app, options);
 }
 

@@ -72,7 +72,8 @@ struct Enrol {
     if (panel) user["panel"] = *panel;
     if (may_override) user["may_override"] = *may_override;
     if (expires == "never") user["expires"] = nullptr;
-    if (expires && expires != "never") user["expires"] = for_the_api(coming_time(replicas, "--expires", *expires));
+    if (expires && expires != "never")
+      user["expires"] = for_the_api(coming_time(replicas, "--expires", *expires));
     return user;
   }
 

@@ -102,7 +102,8 @@ Exit explain_salvo(const ClientOptions& client, const std::string& id) {
 struct Why {
   void declare(CLI::App& app) {
     auto* output = app.add_option("destination", destination, "The output to explain");
-    auto* past = app.add_option("--at", at, "In the past: a time of the plant's day, with any date, or how long ago");
+    auto* past =
+        app.add_option("--at", at, "In the past: a time of the plant's day, with any date, or how long ago");
     past->type_name("TIME");
     app.add_option("--salvo", salvo, "Show where this salvo's time went instead")
         ->type_name("ID")

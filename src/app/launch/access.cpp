@@ -63,7 +63,7 @@ Rank rank_needed(const web::Request& request) {
   if (request.method == "GET") return Rank::viewer;
   if (request.method == "POST" && path.starts_with("/x-nmos/query/")) return Rank::viewer;  // a subscription
   if (path.starts_with("/api/v1/sources/") && path.ends_with("/audio-delay/")) return Rank::operator_;
-  const auto operators = {"/api/v1/salvos/", "/api/v1/saved/",       "/api/v1/locks/", "/api/v1/unlock/",
+  const auto operators = {"/api/v1/salvos/", "/api/v1/saved/",       "/api/v1/locks/",    "/api/v1/unlock/",
                           "/api/v1/undo/",   "/api/v1/acknowledge/", "/api/v1/bookings/", "/x-nmos/"};
   const bool operates =
       std::ranges::any_of(operators, [&](const char* prefix) { return path.starts_with(prefix); });

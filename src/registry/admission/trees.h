@@ -62,7 +62,8 @@ class FlowTrees {
 
   ProcessId sender(Way way) const { return ways_[way].from; }
   std::int64_t load(Way way) const { return loads_[way]; }
-  std::uint32_t holders(Way way, FlowId flow, Plane plane) const;  // at its far end; 0 if it is not reserved there
+  std::uint32_t holders(Way way, FlowId flow,
+                        Plane plane) const;  // at its far end; 0 if it is not reserved there
   void add_load(Way way, std::int64_t bit_rate) { loads_[way] += bit_rate; }  // that is no flow's
   bool is_overbooked(std::span<const Demand> path) const;                     // anywhere
   std::int64_t least_room() const;  // on any way that may carry media

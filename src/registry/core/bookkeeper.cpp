@@ -26,7 +26,8 @@ std::optional<Wait> Bookkeeper::consider(const ForwardedRequest& forwarded) {
   const SalvoRequest& request = *forwarded.request;
   const std::string name(subject_of(request.intent));
   const auto old = context_.state.bookings()->find(name);
-  if (editing_ || (old != context_.state.bookings()->end() && is_busy(*old->second))) return Wait{Awaits::entry};
+  if (editing_ || (old != context_.state.bookings()->end() && is_busy(*old->second)))
+    return Wait{Awaits::entry};
   BookingVerdict verdict = judge_booking(context_, forwarded.request);
   if (forwarded.asked) verdict.result.asked = *forwarded.asked;
   pb::Entry entry;
@@ -39,11 +40,12 @@ std::optional<Wait> Bookkeeper::consider(const ForwardedRequest& forwarded) {
   editing_ = true;
   storing_.insert(name);
   rest_until_.erase(name);
-  proposals_.propose(entry, std::make_shared<const Plan>(Plan{.result = std::move(verdict.result)}), [this, name] {
-    editing_ = false;
-    storing_.erase(name);
-    queue_.look_again();
-  });
+  proposals_.propose(entry, std::make_shared<const Plan>(Plan{.result = std::move(verdict.result)}),
+                     [this, name] {
+                       editing_ = false;
+                       storing_.erase(name);
+                       queue_.look_again();
+                     });
   return std::nullopt;
 }
 
@@ -72,7 +74,8 @@ void Bookkeeper::cancel_if_forbidden(const BookedLoad::Hold& hold) {
   if (is_busy(*hold.booking)) return users_.reset();
   if (check_booker(context_, *hold.booking, hold.routes).empty()) return;
   pb::Booking booking = *hold.booking;
-  cancel_booking(booking, fmt::format("a change to the rights of {}", user_of(booking.who())), context_.time());
+  cancel_booking(booking, fmt::format("a change to the rights of {}", user_of(booking.who())),
+                 context_.time());
   store(booking);
 }
 
@@ -89,8 +92,8 @@ void Bookkeeper::advance(const BookedLoad::Hold& hold) {
   if (salvo) send(std::move(*salvo), false);
 }
 
-// It is tried first, so that a truck that is hours late leaves one reason on the booking, and not thousands of
-// rejected salvos in the history.
+// It is tried first, so that a truck that is hours late leaves one reason on the booking, and not thousands
+// of rejected salvos in the history.
 std::optional<SalvoRequest> Bookkeeper::prepare(BookingSteps& steps, BookedEdge edge, PlantTime due) {
   std::map<int, RouteRequest> takes = steps.takes_due(edge);
   if (takes.empty()) return std::nullopt;
@@ -129,8 +132,8 @@ std::optional<SalvoRequest> Bookkeeper::prepare(BookingSteps& steps, BookedEdge 
   return std::nullopt;
 }
 
-// Straight into this leader's queue, which ends with its term. A request that was forwarded to the next leader
-// could start a booking that the next has since cancelled.
+// Straight into this leader's queue, which ends with its term. A request that was forwarded to the next
+// leader could start a booking that the next has since cancelled.
 void Bookkeeper::send(SalvoRequest request, bool cancel) {
   const SalvoKey key = digest(request.id);
   const SteadyTime expires = sent_[cancel ? ~key : key] = context_.steady() + timing::kRequestLife;

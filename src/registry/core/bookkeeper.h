@@ -11,7 +11,8 @@ namespace fabric::registry {
 
 class Bookkeeper {
  public:
-  Bookkeeper(Context& context, const UnderWay& under_way, Planner& planner, Proposals& proposals, RequestQueue& queue)
+  Bookkeeper(Context& context, const UnderWay& under_way, Planner& planner, Proposals& proposals,
+             RequestQueue& queue)
       : context_(context), under_way_(under_way), planner_(planner), proposals_(proposals), queue_(queue) {}
 
   std::optional<Wait> consider(const ForwardedRequest& forwarded);  // to book or unbook

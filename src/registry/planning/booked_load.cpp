@@ -55,12 +55,16 @@ std::string name_occupants(const Plant& plant, const Unbooked::mapped_type& stre
                            const BookedLoad::Shortage& shortage, const BookedLoad::Streams& own) {
   std::set<DestinationId> occupants;
   for (const auto& [stream, destinations] : streams) {
-    if (!shortage.booked.contains(stream) && !own.contains(stream)) occupants.insert(destinations.begin(), destinations.end());
+    if (!shortage.booked.contains(stream) && !own.contains(stream))
+      occupants.insert(destinations.begin(), destinations.end());
   }
   std::vector<std::string> names;
   names.reserve(occupants.size());
-  for (const DestinationId id : occupants) names.push_back(fmt::format("\"{}\"", plant.destinations[id].name));
-  return names.empty() ? "" : fmt::format("; the room is taken by what is routed to {}, with no booking", join_some(names));
+  for (const DestinationId id : occupants)
+    names.push_back(fmt::format("\"{}\"", plant.destinations[id].name));
+  return names.empty()
+             ? ""
+             : fmt::format("; the room is taken by what is routed to {}, with no booking", join_some(names));
 }
 
 }  // namespace
@@ -94,7 +98,8 @@ RouteRequest find_route(const Plant& plant, const pb::Booking::Route& route) {
     if (place == levels.end()) {
       found.refusal = fmt::format("\"{}\" no longer has the level {}", route.destination(), level.level());
     } else if (flow == kNoFlow && !level.source().empty()) {
-      found.refusal = fmt::format("the plant no longer has the {} of \"{}\"", level.source_level(), level.source());
+      found.refusal =
+          fmt::format("the plant no longer has the {} of \"{}\"", level.source_level(), level.source());
     } else {
       found.flows[place - levels.begin()] = flow;
     }
@@ -112,7 +117,8 @@ void BookedLoad::follow(const BookingsPtr& bookings, std::uint64_t catalog) {
   if (std::exchange(followed_, bookings) == bookings) return;
   for (auto next = holds_.begin(); next != holds_.end();) {
     const auto& [name, hold] = *next++;
-    if (const auto now = bookings->find(name); now == bookings->end() || now->second != hold.booking) remove(hold);
+    if (const auto now = bookings->find(name); now == bookings->end() || now->second != hold.booking)
+      remove(hold);
   }
   for (const auto& [name, booking] : *bookings) {
     if (!holds_.contains(name) && is_open(*booking)) add(hold_of(booking));
@@ -126,7 +132,8 @@ void BookedLoad::add(Hold hold) {
     by_way_[way].push_back(&added);
     most_.erase(way);
   }
-  for (const RouteRequest& route : added.routes) by_destination_.emplace(route.destination, std::pair(&added, &route));
+  for (const RouteRequest& route : added.routes)
+    by_destination_.emplace(route.destination, std::pair(&added, &route));
 }
 
 void BookedLoad::remove(const Hold& hold) {
@@ -136,7 +143,8 @@ void BookedLoad::remove(const Hold& hold) {
   }
   for (const RouteRequest& route : hold.routes) {
     const auto [first, last] = by_destination_.equal_range(route.destination);
-    by_destination_.erase(std::find_if(first, last, [&](const auto& each) { return each.second.second == &route; }));
+    by_destination_.erase(
+        std::find_if(first, last, [&](const auto& each) { return each.second.second == &route; }));
   }
   holds_.erase(holds_.find(hold.booking->name()));
 }
@@ -149,7 +157,8 @@ BookedLoad::Hold BookedLoad::hold_of(BookingPtr booking) {
     const RouteRequest& route = hold.routes.emplace_back(find_route(plant_, named));
     for (const FlowId flow : whole_flows(route.flows)) {
       for (const Plane plane : kPlanes) {
-        for (const Way way : ways_to(route.destination, {flow, plane})) hold.footprint[way].emplace(flow, plane);
+        for (const Way way : ways_to(route.destination, {flow, plane}))
+          hold.footprint[way].emplace(flow, plane);
       }
     }
   }
@@ -191,13 +200,17 @@ bool BookedLoad::is_booked(DestinationId destination, FlowId flow, PlantTime now
   });
 }
 
-std::int64_t BookedLoad::rate_of(Stream stream) const { return trunk_bit_rate(plant_.flows[stream.first].format); }
+std::int64_t BookedLoad::rate_of(Stream stream) const {
+  return trunk_bit_rate(plant_.flows[stream.first].format);
+}
 
 std::int64_t BookedLoad::lent_on(Way way) const {
   return plant_.region && way < plant_.region->lent.size() ? plant_.region->lent[way] : 0;
 }
 
-std::int64_t BookedLoad::room_on(Way way) const { return bookable_capacity(plant_.links[way / 2]) - lent_on(way); }
+std::int64_t BookedLoad::room_on(Way way) const {
+  return bookable_capacity(plant_.links[way / 2]) - lent_on(way);
+}
 
 // Visits every time at which the load may rise, whether or not there is room.
 void BookedLoad::sweep(const Trial& trial, const std::function<bool(const Shortage&)>& visit) const {
@@ -236,10 +249,11 @@ std::string BookedLoad::describe(const Shortage& shortage) const {
   std::vector<std::string> bookings;
   bookings.reserve(shortage.holds.size());
   for (const Hold* hold : shortage.holds) bookings.push_back(describe_booking(plant_, *hold->booking));
-  return fmt::format(R"(the link from "{}" to "{}" has {:.2f} Mbit/s, and would need {:.2f}{}{})",
-                     plant_.processes[forward ? link.a : link.b].name, plant_.processes[forward ? link.b : link.a].name,
-                     static_cast<double>(room_on(shortage.way)) / 1e6, static_cast<double>(shortage.need) / 1e6,
-                     bookings.empty() ? "" : " with ", join_some(bookings));
+  return fmt::format(
+      R"(the link from "{}" to "{}" has {:.2f} Mbit/s, and would need {:.2f}{}{})",
+      plant_.processes[forward ? link.a : link.b].name, plant_.processes[forward ? link.b : link.a].name,
+      static_cast<double>(room_on(shortage.way)) / 1e6, static_cast<double>(shortage.need) / 1e6,
+      bookings.empty() ? "" : " with ", join_some(bookings));
 }
 
 std::string BookedLoad::check_alone(const RouteRequest& route) {
@@ -251,11 +265,13 @@ std::string BookedLoad::check_alone(const RouteRequest& route) {
 
 std::string describe_booking(const Plant& plant, const pb::Booking& booking) {
   return fmt::format(R"(the booking "{}" of {} ({} to {}))", booking.name(), user_of(booking.who()),
-                     plant.time_zone.format("%F %T", start_of(booking)), plant.time_zone.format("%F %T", end_of(booking)));
+                     plant.time_zone.format("%F %T", start_of(booking)),
+                     plant.time_zone.format("%F %T", end_of(booking)));
 }
 
-std::map<std::string, std::string> find_risks(const Plant& plant, BookedLoad& load, const TimelineOf& timeline_of,
-                                              PlantTime now, const BookedLoad::Hold* only) {
+std::map<std::string, std::string> find_risks(const Plant& plant, BookedLoad& load,
+                                              const TimelineOf& timeline_of, PlantTime now,
+                                              const BookedLoad::Hold* only) {
   std::map<std::string, std::string> risks;
   std::set<BookedLoad::Way> ways;
   const auto consider = [&](const BookedLoad::Hold& hold) {
@@ -272,13 +288,16 @@ std::map<std::string, std::string> find_risks(const Plant& plant, BookedLoad& lo
   Unbooked unbooked = find_unbooked(plant, load, timeline_of, now, only);
   for (const BookedLoad::Way way : ways) {
     BookedLoad::Trial trial{way, now};
-    if (only != nullptr) trial = {way, std::max(now, only->start()), only->end(), only->footprint.at(way), 0, only->booking->name()};
+    if (only != nullptr)
+      trial = {way, std::max(now, only->start()), only->end(), only->footprint.at(way),
+               0,   only->booking->name()};
     const BookedLoad::Streams own = trial.beside;
     for (const auto& [stream, destinations] : unbooked[way]) trial.beside.insert(stream);
     load.find_shortages(trial, [&](const BookedLoad::Shortage& shortage) {
       for (const BookedLoad::Hold* hold : only != nullptr ? std::vector{only} : shortage.holds) {
         if (!risks.contains(hold->booking->name()))
-          risks[hold->booking->name()] = load.describe(shortage) + name_occupants(plant, unbooked[way], shortage, own);
+          risks[hold->booking->name()] =
+              load.describe(shortage) + name_occupants(plant, unbooked[way], shortage, own);
       }
       return only != nullptr;
     });

@@ -1,5 +1,5 @@
-// What the bookings put on each link, and when. It goes by the plant with every link up, since a truck that is
-// off tonight has no path, and will have one tomorrow.
+// What the bookings put on each link, and when. It goes by the plant with every link up, since a truck that
+// is off tonight has no path, and will have one tomorrow.
 #pragma once
 
 #include <set>
@@ -99,10 +99,11 @@ class BookedLoad {
 // `the booking "a" of ada, from ... to ...`
 std::string describe_booking(const Plant& plant, const pb::Booking& booking);
 
-// For each open booking that could not have all its routes unless something changes, the cause. It walks every
-// route of the plant, so keep it off the way of takes. `only` narrows it to one.
+// For each open booking that could not have all its routes unless something changes, the cause. It walks
+// every route of the plant, so keep it off the way of takes. `only` narrows it to one.
 using TimelineOf = std::function<const Timeline&(DestinationId)>;
-std::map<std::string, std::string> find_risks(const Plant& plant, BookedLoad& load, const TimelineOf& timeline_of,
-                                              PlantTime now, const BookedLoad::Hold* only = nullptr);
+std::map<std::string, std::string> find_risks(const Plant& plant, BookedLoad& load,
+                                              const TimelineOf& timeline_of, PlantTime now,
+                                              const BookedLoad::Hold* only = nullptr);
 
 }  // namespace fabric::registry

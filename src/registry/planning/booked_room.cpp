@@ -20,7 +20,8 @@ BookedLoad::Footprint unbooked_part(BookedLoad& load, const RouteRequest& route,
 }
 
 // The streams that leave each way once the route has cut, since nothing else holds them there.
-BookedLoad::Footprint freed_by(const Context& context, BookedLoad& load, const FlowTrees& trees, const RouteRequest& route) {
+BookedLoad::Footprint freed_by(const Context& context, BookedLoad& load, const FlowTrees& trees,
+                               const RouteRequest& route) {
   const Flows& before = context.state.timeline(route.destination).base;
   Flows after = before;
   overlay(after, route.flows);
@@ -36,7 +37,8 @@ BookedLoad::Footprint freed_by(const Context& context, BookedLoad& load, const F
   return freed;
 }
 
-// The accounts give a way's whole load. What is there for a booking goes with that booking, and the rest stays.
+// The accounts give a way's whole load. What is there for a booking goes with that booking, and the rest
+// stays.
 BookedLoad::Trial trial_of(const BookedLoad& load, const FlowTrees& trees, BookedLoad::Way way, PlantTime now,
                            const BookedLoad::Streams& added, const BookedLoad::Streams& freed) {
   std::map<BookedLoad::Stream, bool> stays;
@@ -46,7 +48,8 @@ BookedLoad::Trial trial_of(const BookedLoad& load, const FlowTrees& trees, Booke
   }
   for (const BookedLoad::Stream& stream : freed) stays[stream] = false;
   for (const BookedLoad::Stream& stream : added) stays[stream] = true;
-  BookedLoad::Trial trial{.way = way, .from = now, .beside = added, .more = trees.load(way) - load.lent_on(way)};
+  BookedLoad::Trial trial{
+      .way = way, .from = now, .beside = added, .more = trees.load(way) - load.lent_on(way)};
   for (const auto& [stream, does_stay] : stays) {
     if (trees.holders(way, stream.first, stream.second) == 0) continue;
     trial.more -= load.rate_of(stream);
@@ -75,7 +78,8 @@ std::string check_booked_room(Context& context, const SalvoRequest& request, con
     for (const BookedLoad::Stream& stream : added) most += load.rate_of(stream);
     if (most <= load.room_on(way)) continue;
     // A cue holds the room of its old flows and its new from the moment that it is accepted.
-    const BookedLoad::Streams freed = request.frame ? BookedLoad::Streams() : freed_by(context, load, trees, route)[way];
+    const BookedLoad::Streams freed =
+        request.frame ? BookedLoad::Streams() : freed_by(context, load, trees, route)[way];
     const auto note = [&, &added = added](const BookedLoad::Shortage& shortage) {
       bool needs_room = false;
       bool is_first = false;  // to bring one of those streams over the link
@@ -85,12 +89,14 @@ std::string check_booked_room(Context& context, const SalvoRequest& request, con
         is_first = is_first || trees.holders(shortage.way, stream.first, stream.second) == 0;
       }
       if (!needs_room || shortage.holds.empty()) return false;
-      (is_first && shortage.from - kBookingLead <= instant ? due : later[shortage.from]) = load.describe(shortage);
+      (is_first && shortage.from - kBookingLead <= instant ? due : later[shortage.from]) =
+          load.describe(shortage);
       return true;
     };
     load.find_shortages(trial_of(load, trees, way, now, added, freed), note);
   }
-  if (!due.empty() && !(request.override_locks && request.seen_locks.empty())) return "the room is booked: " + due;
+  if (!due.empty() && !(request.override_locks && request.seen_locks.empty()))
+    return "the room is booked: " + due;
   if (!due.empty()) add_warning(warning, "overrode a booking: " + due);
   if (due.empty() && !later.empty())
     add_warning(warning, "switch this away in time, or a booking cannot start: " + later.begin()->second);

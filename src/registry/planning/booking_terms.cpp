@@ -25,17 +25,20 @@ const pb::Booking* open_booking(const Context& context, std::string_view name) {
 std::string check_owner(const Context& context, const SalvoRequest& request, const pb::Booking& booking) {
   if (user_of(request.who) == user_of(booking.who())) return {};
   if (!request.override_locks)
-    return fmt::format("it is {}; only an override changes another's", describe_booking(context.plant, booking));
+    return fmt::format("it is {}; only an override changes another's",
+                       describe_booking(context.plant, booking));
   const pb::User* user = request.caller.is_anyone() ? nullptr : user_behind(context, request.caller);
   for (const pb::Booking::Route& route : booking.routes()) {
-    if (std::string refusal = user != nullptr ? check_may_switch(*user, route.destination()) : ""; !refusal.empty())
+    if (std::string refusal = user != nullptr ? check_may_switch(*user, route.destination()) : "";
+        !refusal.empty())
       return refusal;
   }
   return {};
 }
 
 std::string set_routes(const Plant& plant, const SalvoRequest& request, pb::Booking& booking) {
-  if (request.routes.size() > kMaxBookingRoutes) return fmt::format("a booking has at most {} routes", kMaxBookingRoutes);
+  if (request.routes.size() > kMaxBookingRoutes)
+    return fmt::format("a booking has at most {} routes", kMaxBookingRoutes);
   booking.clear_routes();
   std::set<DestinationId> listed;
   for (const RouteRequest& route : request.routes) {
@@ -46,14 +49,16 @@ std::string set_routes(const Plant& plant, const SalvoRequest& request, pb::Book
       return "a route names something that the plant lacks";
     const std::string& name = plant.destinations[route.destination].name;
     if (!listed.insert(route.destination).second) return fmt::format("\"{}\" is named twice", name);
-    if (std::ranges::any_of(route.flows, [&](FlowId flow) { return is_flow(flow) && plant.flows[flow].spare; }))
+    if (std::ranges::any_of(route.flows,
+                            [&](FlowId flow) { return is_flow(flow) && plant.flows[flow].spare; }))
       return fmt::format("\"{}\" would take a spare input, which may have another stream by then", name);
     *booking.add_routes() = name_route(plant, route);
   }
   return {};
 }
 
-std::string check_change(const pb::Booking& booking, const pb::Booking& changes, bool has_routes, PlantTime now) {
+std::string check_change(const pb::Booking& booking, const pb::Booking& changes, bool has_routes,
+                         PlantTime now) {
   if (booking.cancelled() != 0 || end_of(booking) - kBookingLead <= now ||
       std::ranges::any_of(booking.routes(), [](const auto& route) { return !route.end().salvo().empty(); }))
     return "the booking is already ending";
@@ -65,10 +70,13 @@ std::string check_change(const pb::Booking& booking, const pb::Booking& changes,
 std::string check_times(const Context& context, const pb::Booking& booking, bool has_new_start) {
   const PlantTime now = context.time();
   const auto shown = [&](PlantTime time) { return context.plant.time_zone.format("%F %T", time); };
-  if (!booking.has_end() || booking.routes().empty()) return "there is no such booking to change, and a new one needs an end and routes";
-  if (has_new_start && start_of(booking) < now - kJustPast) return fmt::format("its start, {}, is past", shown(start_of(booking)));
+  if (!booking.has_end() || booking.routes().empty())
+    return "there is no such booking to change, and a new one needs an end and routes";
+  if (has_new_start && start_of(booking) < now - kJustPast)
+    return fmt::format("its start, {}, is past", shown(start_of(booking)));
   if (end_of(booking) < std::max(now, start_of(booking)) + kShortestBooking)
-    return fmt::format("its end, {}, must be at least {} s after its start, and from now", shown(end_of(booking)), kShortestBooking / 1s);
+    return fmt::format("its end, {}, must be at least {} s after its start, and from now",
+                       shown(end_of(booking)), kShortestBooking / 1s);
   return end_of(booking) > now + timing::kHorizon ? "its end is more than a year away" : "";
 }
 
@@ -81,12 +89,14 @@ std::string check_count(const BookedLoad& load, const pb::Booking& booking) {
     routes += hold.routes.size();
   }
   if (bookings <= kMaxOpenBookings && routes <= kMaxBookedRoutes) return {};
-  return fmt::format("there is room for {} bookings that have yet to end, with {} routes", kMaxOpenBookings, kMaxBookedRoutes);
+  return fmt::format("there is room for {} bookings that have yet to end, with {} routes", kMaxOpenBookings,
+                     kMaxBookedRoutes);
 }
 
 std::string check_each_route(const Plant& plant, BookedLoad& load, const BookedLoad::Hold& hold) {
   const std::string& then = hold.booking->then();
-  if (!then.empty() && !plant.source_ids.contains(then)) return fmt::format("the plant has no source \"{}\"", then);
+  if (!then.empty() && !plant.source_ids.contains(then))
+    return fmt::format("the plant has no source \"{}\"", then);
   for (const RouteRequest& route : hold.routes) {
     std::string refusal = route.refusal;
     if (refusal.empty()) refusal = load.check_alone(route);
@@ -102,11 +112,14 @@ std::string check_destinations(const Plant& plant, const BookedLoad& load, const
   for (const RouteRequest& route : hold.routes) own[route.destination] = &route.flows;
   const auto either_keeps = [](FlowId one, FlowId other) { return one == kKeepFlow || other == kKeepFlow; };
   for (const auto& [name, other] : load.holds()) {
-    if (name == hold.booking->name() || std::max(hold.start(), other.start()) >= std::min(hold.end(), other.end())) continue;
+    if (name == hold.booking->name() ||
+        std::max(hold.start(), other.start()) >= std::min(hold.end(), other.end()))
+      continue;
     for (const RouteRequest& route : other.routes) {
       const auto mine = own.find(route.destination);
       if (mine != own.end() && !std::ranges::equal(*mine->second, route.flows, either_keeps))
-        return fmt::format("\"{}\" is in {}", plant.destinations[route.destination].name, describe_booking(plant, *other.booking));
+        return fmt::format("\"{}\" is in {}", plant.destinations[route.destination].name,
+                           describe_booking(plant, *other.booking));
     }
   }
   return {};
@@ -126,7 +139,8 @@ std::string check_links(const BookedLoad& load, const BookedLoad::Hold& hold, Pl
 }
 
 // What plays now with no booking will probably have gone by its start, so that refuses only one that is due.
-std::string check_unbooked(Context& context, const BookedLoad::Hold& hold, bool is_due, std::string& warning) {
+std::string check_unbooked(Context& context, const BookedLoad::Hold& hold, bool is_due,
+                           std::string& warning) {
   BookedLoad& load = booked_load(context);
   const FlowTrees& trees = context.reservations.admission().trees();
   const auto is_tight = [&](const BookedLoad::Footprint::value_type& each) {
@@ -135,12 +149,14 @@ std::string check_unbooked(Context& context, const BookedLoad::Hold& hold, bool 
     return most > load.room_on(each.first);
   };
   if (std::ranges::none_of(hold.footprint, is_tight)) return {};
-  const std::string risk = find_risks(context.plant, load, std::bind_front(&State::timeline, &context.state), context.time(), &hold)[hold.booking->name()];
+  const std::string risk = find_risks(context.plant, load, std::bind_front(&State::timeline, &context.state),
+                                      context.time(), &hold)[hold.booking->name()];
   if (!is_due && !risk.empty()) warning = "unless routes change by then, " + risk;
   return is_due ? risk : "";
 }
 
-std::string book(Context& context, const SalvoRequest& request, const pb::Booking* old, BookingVerdict& verdict) {
+std::string book(Context& context, const SalvoRequest& request, const pb::Booking* old,
+                 BookingVerdict& verdict) {
   const PlantTime now = context.time();
   const auto& asked = std::get<ask::Book>(request.intent);
   pb::Booking& booking = verdict.booking;
@@ -168,7 +184,8 @@ std::string book(Context& context, const SalvoRequest& request, const pb::Bookin
   if (refusal.empty()) refusal = check_each_route(context.plant, load, hold);
   if (refusal.empty()) refusal = check_destinations(context.plant, load, hold);
   if (refusal.empty()) refusal = check_links(load, hold, now);
-  if (refusal.empty()) refusal = check_unbooked(context, hold, has_new_start && hold.is_due(now), verdict.result.reason);
+  if (refusal.empty())
+    refusal = check_unbooked(context, hold, has_new_start && hold.is_due(now), verdict.result.reason);
   return refusal;
 }
 
@@ -177,7 +194,8 @@ std::string judge_terms(Context& context, const SalvoRequest& request, BookingVe
   const auto* asked = std::get_if<ask::Book>(&request.intent);
   const pb::Booking* old = open_booking(context, subject_of(request.intent));
   if (old != nullptr) {
-    if (asked != nullptr && asked->is_new) return "that name is taken by " + describe_booking(context.plant, *old);
+    if (asked != nullptr && asked->is_new)
+      return "that name is taken by " + describe_booking(context.plant, *old);
     if (std::string refusal = check_owner(context, request, *old); !refusal.empty()) return refusal;
     verdict.booking = *old;
   }
@@ -191,7 +209,8 @@ std::string judge_terms(Context& context, const SalvoRequest& request, BookingVe
 
 BookingVerdict judge_booking(Context& context, const std::shared_ptr<const SalvoRequest>& request) {
   BookingVerdict verdict{.result = blank_result(*request, context.time())};
-  if (std::string refusal = judge_terms(context, *within_rights(context, request), verdict); !refusal.empty()) {
+  if (std::string refusal = judge_terms(context, *within_rights(context, request), verdict);
+      !refusal.empty()) {
     verdict.result.outcome = Outcome::rejected;
     verdict.result.refusal = Refusal::invalid;
     verdict.result.reason = std::move(refusal);
@@ -218,8 +237,10 @@ RouteRequest route_after(const Plant& plant, const RouteRequest& booked, const s
   RouteRequest after{booked.destination, booked.flows};
   for (std::size_t level = 0; level < after.flows.size(); ++level) {
     if (after.flows[level] == kKeepFlow) continue;
-    after.flows[level] = source == plant.source_ids.end() ? kNoFlow
-                             : flow_on_level(plant, source->second, plant.destinations[booked.destination].levels[level].name);
+    after.flows[level] =
+        source == plant.source_ids.end()
+            ? kNoFlow
+            : flow_on_level(plant, source->second, plant.destinations[booked.destination].levels[level].name);
   }
   return after;
 }

@@ -204,8 +204,11 @@ bool has_lost_its_right(const Context& context, const Record& cue) {
   return salvo.routes.empty() ? has_lapsed && !cue.cancelled : std::ranges::any_of(salvo.routes, is_beyond);
 }
 
-std::string check_booker(const Context& context, const pb::Booking& booking, std::span<const RouteRequest> routes) {
-  const pb::User* user = booking.who().ends_with(kOwnToken) ? find_user(*context.state.users(), user_of(booking.who())) : nullptr;
+std::string check_booker(const Context& context, const pb::Booking& booking,
+                         std::span<const RouteRequest> routes) {
+  const pb::User* user = booking.who().ends_with(kOwnToken)
+                             ? find_user(*context.state.users(), user_of(booking.who()))
+                             : nullptr;
   if (user == nullptr) return {};
   std::string refusal = check_user(context, user, Verb::book);
   if (refusal.empty() && user->expires() != 0 && user->expires() < booking.end())

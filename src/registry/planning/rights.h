@@ -24,6 +24,7 @@ std::string check_cancel(const Context& context, const SalvoRequest& cancel);
 bool has_lost_its_right(const Context& context, const Record& cue);
 
 // Why whoever made the booking could not now book these routes for its time, or nothing.
-std::string check_booker(const Context& context, const pb::Booking& booking, std::span<const RouteRequest> routes);
+std::string check_booker(const Context& context, const pb::Booking& booking,
+                         std::span<const RouteRequest> routes);
 
 }  // namespace fabric::registry

@@ -5,7 +5,8 @@
 namespace fabric::registry {
 
 bool is_open(const pb::Booking& booking) {
-  return std::ranges::any_of(booking.routes(), [](const pb::Booking::Route& route) { return !is_final(route.end()); });
+  return std::ranges::any_of(booking.routes(),
+                             [](const pb::Booking::Route& route) { return !is_final(route.end()); });
 }
 
 Bookings with_booking(Bookings bookings, const pb::Booking& booking) {

@@ -22,7 +22,8 @@ inline PlantTime start_of(const pb::Booking& booking) { return PlantTime{Nanos{b
 
 // A cancel ends it then, which may be before its start.
 inline PlantTime end_of(const pb::Booking& booking) {
-  return PlantTime{Nanos{booking.cancelled() != 0 ? std::min(booking.cancelled(), booking.end()) : booking.end()}};
+  return PlantTime{
+      Nanos{booking.cancelled() != 0 ? std::min(booking.cancelled(), booking.end()) : booking.end()}};
 }
 
 inline bool is_final(const pb::Booking::Step& step) { return step.state() >= pb::Booking::Step::CUT; }

@@ -19,9 +19,9 @@ Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
   if (result.outcome != Outcome::accepted) return {};
   if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, result);
   if (entry.has_booking()) {
- set_bookings(with_booking(*bookings_, entry.booking()));
- return {};
-}
+    set_bookings(with_booking(*bookings_, entry.booking()));
+    return {};
+  }
   Changed changed;
   std::string refusal =
       std::visit(Cases{[&](const ask::Save& save) { return apply_save(save, result, entry.large_library()); },

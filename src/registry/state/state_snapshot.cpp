@@ -175,7 +175,7 @@ log::SnapshotPieces State::snapshot() {
                 .timelines = schedule_.freeze(),
                 .settings = settings_.all(),
                 .saved = library_->salvos(),
-.bookings = *bookings_,
+                .bookings = *bookings_,
                 .overrides = overrides_.freeze(),
                 .locks = *third_party_locks_,
                 .numbered = numbered_};
@@ -219,7 +219,8 @@ void State::restore(std::span<const std::string> pieces) {
     catalog += piece.catalog();
     for (Timeline& timeline : read_timelines(piece)) state.schedule_.append(std::move(timeline));
     for (const pb::Saved& saved : piece.saved()) library.put(saved);
-    for (const pb::Booking& each : piece.bookings()) bookings[each.name()] = std::make_shared<const pb::Booking>(each);
+    for (const pb::Booking& each : piece.bookings())
+      bookings[each.name()] = std::make_shared<const pb::Booking>(each);
     for (const pb::Override& each : piece.overrides())
       state.overrides_.push_back(std::make_shared<const pb::Override>(each));
     for (const pb::ThirdPartyLock& each : piece.third_party_locks())

@@ -10,6 +10,7 @@
 #include "plant/describe.h"
 #include "plant/load.h"
 #include "registry/core/strangers.h"
+#include "web/api/bookings.h"
 #include "web/api/field.h"
 #include "web/api/operations_json.h"
 #include "web/api/plant_text.h"
@@ -17,7 +18,6 @@
 #include "web/api/salvo_json.h"
 #include "web/api/settings_json.h"
 #include "web/api/status_json.h"
-#include "web/api/bookings.h"
 #include "web/api/users.h"
 
 namespace fabric::api {
@@ -174,7 +174,8 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
   }
   if (const pb::Users& users = *status.contents().users; !users.users().empty())
     write_users(json.key("users"), users, true, status.time());
-  if (!status.contents().bookings->empty()) back_up_bookings(json.key("bookings"), *status.contents().bookings);
+  if (!status.contents().bookings->empty())
+    back_up_bookings(json.key("bookings"), *status.contents().bookings);
   return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
 }
 

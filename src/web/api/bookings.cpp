@@ -17,16 +17,21 @@ namespace {
 
 using BookedStep = pb::Booking::Step;
 
-constexpr std::string_view kBookKeys[] = {"id", "routes", "start", "end", "then", "description", "new", "override", "dry_run"};
+constexpr std::string_view kBookKeys[] = {"id",          "routes", "start",    "end",    "then",
+                                          "description", "new",    "override", "dry_run"};
 constexpr std::string_view kStepWords[] = {"waiting", "sent", "cut", "left"};
 
 BookingStage stage_of(const pb::Booking& booking, PlantTime now) {
   const auto& routes = booking.routes();
-  const auto has_cut = [](const pb::Booking::Route& route) { return route.start().state() == BookedStep::CUT; };
+  const auto has_cut = [](const pb::Booking::Route& route) {
+    return route.start().state() == BookedStep::CUT;
+  };
   const auto is_settled = [](const pb::Booking::Route& route) { return registry::is_final(route.start()); };
   const bool any_cut = std::ranges::any_of(routes, has_cut);
   if (!registry::is_open(booking))
-    return booking.cancelled() != 0 ? BookingStage::cancelled : any_cut ? BookingStage::ended : BookingStage::missed;
+    return booking.cancelled() != 0 ? BookingStage::cancelled
+           : any_cut                ? BookingStage::ended
+                                    : BookingStage::missed;
   if (now >= registry::end_of(booking)) return BookingStage::ending;
   if (now < registry::start_of(booking) && !any_cut) return BookingStage::booked;
   return any_cut && std::ranges::all_of(routes, is_settled) ? BookingStage::started : BookingStage::starting;
@@ -39,10 +44,13 @@ std::string trouble_in_routes(const pb::Booking& booking, PlantTime now) {
     const BookedStep& end = route.end();
     if (start.state() != BookedStep::CUT && !start.reason().empty())
       return fmt::format("\"{}\" was not taken: {}", route.destination(), start.reason());
-    if (end.state() == BookedStep::LEFT ? end.reason().starts_with("locked") : end.state() == BookedStep::WAITING && !end.reason().empty())
+    if (end.state() == BookedStep::LEFT ? end.reason().starts_with("locked")
+                                        : end.state() == BookedStep::WAITING && !end.reason().empty())
       return fmt::format("\"{}\" was not released: {}", route.destination(), end.reason());
-    const bool is_overdue = registry::is_final(start) ? !registry::is_final(end) && now > registry::end_of(booking) + registry::kBookingLead
-                                                      : now > registry::start_of(booking) + registry::kBookingLead;
+    const bool is_overdue =
+        registry::is_final(start)
+            ? !registry::is_final(end) && now > registry::end_of(booking) + registry::kBookingLead
+            : now > registry::start_of(booking) + registry::kBookingLead;
     if (is_overdue) return fmt::format("\"{}\" is not known to have cut", route.destination());
   }
   return {};
@@ -61,7 +69,9 @@ void write_booked_route(JsonText& json, const pb::Booking::Route& route) {
   for (const pb::Booking::Level& level : route.levels()) {
     const bool names_level = level.source_level() != level.level() || !level.channels().empty();
     json.key(level.level());
-    level.source().empty() ? json.null() : json.text(level.source() + (names_level ? ":" + level.source_level() + level.channels() : ""));
+    level.source().empty()
+        ? json.null()
+        : json.text(level.source() + (names_level ? ":" + level.source_level() + level.channels() : ""));
   }
   write_step(json.close('}').key("start"), route.start());
   write_step(json.key("end"), route.end());
@@ -98,7 +108,9 @@ std::int64_t read_booked_time(const Plant& plant, std::string_view key, const st
   throw BadRequest(fmt::format("\"{}\": {}", key, error.what()));
 }
 
-std::string booking_named(const Call& call) { return checked_id(call.arguments.at("name"), "a booking's name"); }
+std::string booking_named(const Call& call) {
+  return checked_id(call.arguments.at("name"), "a booking's name");
+}
 
 pb::Booking read_terms(const boost::json::object& given, const Names& names) {
   pb::Booking terms;
@@ -140,7 +152,9 @@ void delete_booking(const Front& front, const Call& call, const web::Reply& repl
 // Unlike status, these are asked for seldom and can be long, so they are written on the lowly thread.
 void show_bookings(const Front& front, const web::Reply& reply, StatusView view) {
   front.with_status([front, reply, view = std::move(view)](std::shared_ptr<const StatusSnapshot> status) {
-    const auto write = [names = front.names, reply, view, status = std::move(status)] { reply(web::Ready{view(*status)}); };
+    const auto write = [names = front.names, reply, view, status = std::move(status)] {
+      reply(web::Ready{view(*status)});
+    };
     front.in_background(write);
   });
 }
@@ -150,16 +164,20 @@ void list_bookings(const Front& front, const Call& call, const web::Reply& reply
     const auto given = call.find(key);
     return given ? read_booked_time(front.names->plant(), key, *given) : usual;
   };
-  show_bookings(front, reply, [only_trouble = read_query_flag(call, "trouble"), since = bound("since", 0), until = bound("until", epoch_ns(PlantTime::max()))](const StatusSnapshot& status) {
-    JsonText json;
-    json.open('[');
-    for (const SeenBooking& seen : survey_bookings(status)) {
-      const pb::Booking& booking = *seen.booking;
-      if (only_trouble && !seen.is_in_trouble()) continue;
-if (booking.start() < until && (booking.end() > since || seen.stage == BookingStage::ending)) write_booking(json, status.plant(), seen);
-    }
-    return finish(json.close(']'), status);
-  });
+  show_bookings(
+      front, reply,
+      [only_trouble = read_query_flag(call, "trouble"), since = bound("since", 0),
+       until = bound("until", epoch_ns(PlantTime::max()))](const StatusSnapshot& status) {
+        JsonText json;
+        json.open('[');
+        for (const SeenBooking& seen : survey_bookings(status)) {
+          const pb::Booking& booking = *seen.booking;
+          if (only_trouble && !seen.is_in_trouble()) continue;
+          if (booking.start() < until && (booking.end() > since || seen.stage == BookingStage::ending))
+            write_booking(json, status.plant(), seen);
+        }
+        return finish(json.close(']'), status);
+      });
 }
 
 void show_booking(const Front& front, const Call& call, const web::Reply& reply) {
@@ -183,7 +201,9 @@ std::vector<SeenBooking> survey_bookings(const StatusSnapshot& status) {
   if (contents.bookings->empty()) return all;
   registry::BookedLoad load(status.plant());
   if (contents.timelines.size() > 0) load.follow(contents.bookings);
-  auto risks = registry::find_risks(status.plant(), load, [&](DestinationId id) -> const Timeline& { return *contents.timelines[id]; }, status.time());
+  auto risks = registry::find_risks(
+      status.plant(), load, [&](DestinationId id) -> const Timeline& { return *contents.timelines[id]; },
+      status.time());
   for (const auto& [name, booking] : *contents.bookings) {
     SeenBooking& seen = all.emplace_back(SeenBooking{booking, stage_of(*booking, status.time())});
     if (seen.stage == BookingStage::cancelled && booking->cancelled() < booking->start()) continue;
@@ -195,14 +215,23 @@ std::vector<SeenBooking> survey_bookings(const StatusSnapshot& status) {
   return all;
 }
 
-// Only the terms of those that are still to end. What became of their routes is of the log that was backed up.
+// Only the terms of those that are still to end. What became of their routes is of the log that was backed
+// up.
 void back_up_bookings(JsonText& json, const registry::Bookings& bookings) {
   json.open('[');
   for (const auto& [name, booking] : bookings) {
     if (!registry::is_open(*booking) || booking->cancelled() != 0) continue;
     json.open('{').key("name").text(name).key("who").text(booking->who());
-    json.key("start").plain(time_text(registry::start_of(*booking))).key("end").plain(time_text(registry::end_of(*booking)));
-    json.key("description").text(booking->description()).key("then").text(booking->then()).key("routes").open('[');
+    json.key("start")
+        .plain(time_text(registry::start_of(*booking)))
+        .key("end")
+        .plain(time_text(registry::end_of(*booking)));
+    json.key("description")
+        .text(booking->description())
+        .key("then")
+        .text(booking->then())
+        .key("routes")
+        .open('[');
     for (const pb::Booking::Route& route : booking->routes()) {
       json.open('{').key("destination").text(route.destination()).key("levels").open('[');
       for (const pb::Booking::Level& level : route.levels()) {
@@ -243,7 +272,9 @@ registry::Bookings read_bookings(const boost::json::value& backed_up) {
     booking->set_serial(digest(routing::fresh_id(booking->name())));
     const std::size_t count = given["routes"].array().size();
     routes += count;
-    given.require(count <= registry::kMaxBookingRoutes && routes <= registry::kMaxBookedRoutes && bookings.size() < registry::kMaxOpenBookings, "within the limits on bookings");
+    given.require(count <= registry::kMaxBookingRoutes && routes <= registry::kMaxBookedRoutes &&
+                      bookings.size() < registry::kMaxOpenBookings,
+                  "within the limits on bookings");
     given["routes"].each([&](const Field& route) { read_route(route, *booking->add_routes()); }, 1);
     bookings[booking->name()] = booking;
   });

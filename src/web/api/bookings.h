@@ -9,7 +9,8 @@
 namespace fabric::api {
 
 enum class BookingStage : std::uint8_t { booked, starting, started, ending, ended, missed, cancelled };
-inline constexpr std::string_view kBookingWords[] = {"booked", "starting", "started", "ending", "ended", "missed", "cancelled"};
+inline constexpr std::string_view kBookingWords[] = {"booked", "starting", "started",  "ending",
+                                                     "ended",  "missed",   "cancelled"};
 
 struct SeenBooking {
   registry::BookingPtr booking;

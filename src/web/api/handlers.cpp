@@ -199,8 +199,9 @@ Router replica_routes(const ProcessView& process, Registry& registry,
                     process.threads ? process.in_background.value_or(worker->poster()) : Background::Post{},
                     process.sender_on_air,
                     service};
-  for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_as_run_route,
-                                add_why_route, add_events_route, add_drain_routes, add_user_routes, add_booking_routes})
+  for (const auto add_routes :
+       {add_lock_routes, add_saved_routes, add_history_routes, add_as_run_route, add_why_route,
+        add_events_route, add_drain_routes, add_user_routes, add_booking_routes})
     add_routes(router, front);
   if (add_more) add_more(router, front);
   add_recovery_routes(router, process, registry, {replica, &replica->names()});

@@ -17,9 +17,9 @@ inline constexpr std::string_view kPresenceWords[] = {"present", "absent", "unkn
 inline constexpr std::string_view kOutcomeWords[] = {"accepted", "rejected", "unknown", "not_found"};
 inline constexpr std::string_view kRefusalWords[] = {"none", "invalid", "id_reused", "too_late",
                                                      "unavailable"};
-inline constexpr std::string_view kVerbWords[] = {"take",        "fire",   "undo",  "lock",    "unlock",
-                                                  "save",        "delete", "drain", "undrain", "apply",
-                                                  "acknowledge", "enrol",  "revoke", "book", "unbook"};
+inline constexpr std::string_view kVerbWords[] = {"take",        "fire",   "undo",   "lock",    "unlock",
+                                                  "save",        "delete", "drain",  "undrain", "apply",
+                                                  "acknowledge", "enrol",  "revoke", "book",    "unbook"};
 inline constexpr std::string_view kProgressWords[] = {"waiting",  "cut",       "missed",   "unconfirmed",
                                                       "rejected", "cancelled", "failed",   "done",
                                                       "relayed",  "replaced",  "reverted", "resumed"};

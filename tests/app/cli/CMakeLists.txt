@@ -12,6 +12,9 @@ set_tests_properties(cli.Recovery PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fa
 add_test(NAME cli.Operations COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/operations.py)
 set_tests_properties(cli.Operations PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
+add_test(NAME cli.Bookings COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/bookings.py)
+set_tests_properties(cli.Bookings PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
+
 add_test(NAME cli.AsRun COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/as_run.py)
 set_tests_properties(cli.AsRun PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 

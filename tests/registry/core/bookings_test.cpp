@@ -1,4 +1,6 @@
 // Bookings over a link that has room for two pictures, one of which plays from the start.
+#include "web/api/bookings.h"
+
 #include <gmock/gmock.h>
 
 #include <random>
@@ -6,7 +8,6 @@
 #include "control/digest.h"
 #include "registry/planning/context.h"
 #include "tests/registry/core/narrow.h"
-#include "web/api/bookings.h"
 
 namespace fabric::test {
 namespace {
@@ -22,14 +23,19 @@ class Bookings : public testing::Test, public Narrow {
   Bookings() : Narrow(kRoomForTwo) {}
 
   // On a whole second, and so on a frame.
-  PlantTime in(Nanos time) const { return std::chrono::ceil<std::chrono::seconds>(PlantTime{sim.now().time_since_epoch()}) + time; }
+  PlantTime in(Nanos time) const {
+    return std::chrono::ceil<std::chrono::seconds>(PlantTime{sim.now().time_since_epoch()}) + time;
+  }
   void run_to(PlantTime time) { sim.run_until(TrueTime{time.time_since_epoch()}); }
 
   SalvoRequest by(const std::string& user, Intent intent, std::vector<RouteRequest> routes = {}) {
-    return {.id = fmt::format("b{}", ++requests_), .who = user + " at 127.0.0.1", .routes = std::move(routes), .intent = std::move(intent)};
+    return {.id = fmt::format("b{}", ++requests_),
+            .who = user + " at 127.0.0.1",
+            .routes = std::move(routes),
+            .intent = std::move(intent)};
   }
-  SalvoRequest booking(const std::string& name, std::vector<RouteRequest> routes, std::optional<PlantTime> start,
-                       PlantTime end, const std::string& then = "") {
+  SalvoRequest booking(const std::string& name, std::vector<RouteRequest> routes,
+                       std::optional<PlantTime> start, PlantTime end, const std::string& then = "") {
     pb::Booking terms;
     if (start) terms.set_start(epoch_ns(*start));
     terms.set_end(epoch_ns(end));
@@ -52,7 +58,9 @@ class Bookings : public testing::Test, public Narrow {
     return answer->routes.empty() ? answer->reason : answer->routes[0].reason;
   }
   SalvoRequest take(const std::string& destination, const std::string& source) {
-    return by("bob", ask::Take{}, {source.empty() ? RouteRequest{plant.destination_ids.at(destination), {kNoFlow}} : route(destination, source)});
+    return by("bob", ask::Take{},
+              {source.empty() ? RouteRequest{plant.destination_ids.at(destination), {kNoFlow}}
+                              : route(destination, source)});
   }
   SalvoRequest lock(const std::string& destination, Intent intent = ask::Lock{"on air"}) {
     return by("bob", std::move(intent), {{plant.destination_ids.at(destination)}});
@@ -72,7 +80,8 @@ class Bookings : public testing::Test, public Narrow {
   std::size_t salvos_of_bookings() {
     const auto records = status(follower())->contents().records;
     std::size_t count = 0;
-    for (std::size_t at = records.first(); at < records.end(); ++at) count += records[at]->result.who.ends_with("(booking)") ? 1 : 0;
+    for (std::size_t at = records.first(); at < records.end(); ++at)
+      count += records[at]->result.who.ends_with("(booking)") ? 1 : 0;
     return count;
   }
 
@@ -88,7 +97,8 @@ TEST_F(Bookings, TwoMatchesShareALinkTomorrowAndTodayIsFree) {
   accepted(booking("late", {route("mon1", "cam2"), route("mon2", "cam3")}, in(27h), in(29h)));
   EXPECT_THAT(refusal(booking("third", {route("mon3", "cam4")}, in(28h), in(30h))),
               AllOf(HasSubstr(R"(from "red1" to "red2")"), HasSubstr(R"(the booking "late" of ada)")));
-  EXPECT_THAT(refusal(booking("same", {route("mon1", "cam1")}, in(25h), in(26h))), HasSubstr(R"("mon1" is in the booking "early")"));
+  EXPECT_THAT(refusal(booking("same", {route("mon1", "cam1")}, in(25h), in(26h))),
+              HasSubstr(R"("mon1" is in the booking "early")"));
   accepted(booking("shared", {route("mon3", "cam2")}, in(27h), in(28h)));  // a flow crosses once
   EXPECT_THAT(seen("early").trouble, IsEmpty());
   EXPECT_THAT(seen("late").trouble, HasSubstr(R"(routed to "pgm", with no booking)"));
@@ -177,7 +187,8 @@ TEST_F(Bookings, SharingABookedFlowIsWarnedOfTheNextBooking) {
 
 TEST_F(Bookings, OnlyALockThatStandsAtTheDueTimeCounts) {
   const PlantTime start = in(5s);
-  accepted(booking("match", {route("mon1", "cam1"), route("mon2", "cam1"), route("mon3", "cam1")}, start, start + 8s));
+  accepted(booking("match", {route("mon1", "cam1"), route("mon2", "cam1"), route("mon3", "cam1")}, start,
+                   start + 8s));
   accepted(lock("mon1"));
   accepted(lock("mon1", ask::Unlock{}));
   run_to(start - 1s);
@@ -249,8 +260,10 @@ TEST_F(Bookings, ItKeepsWithinItsOwnersLimits) {
   accepted(booking("others", {route("mon1", "cam1")}, in(1h), in(2h)));
   SalvoRequest overriding = by("", ask::Unbook{"others"});
   overriding.override_locks = true;
-  for (const SalvoRequest& request : {booking("a", {route("pgm", "cam1")}, in(3h), in(4h)), booking("a", {route("mon1", "first")}, in(3h), in(4h)),
-        booking("a", {route("mon1", "cam1")}, in(3h), in(4h), "first"), booking("a", {route("mon1", "cam1")}, in(47h), in(49h)), overriding})
+  for (const SalvoRequest& request : {booking("a", {route("pgm", "cam1")}, in(3h), in(4h)),
+                                      booking("a", {route("mon1", "first")}, in(3h), in(4h)),
+                                      booking("a", {route("mon1", "cam1")}, in(3h), in(4h), "first"),
+                                      booking("a", {route("mon1", "cam1")}, in(47h), in(49h)), overriding})
     EXPECT_THAT(refusal(own("sam", request)), testing::StartsWith("not allowed"));
   accepted(own("sam", booking("a", {route("mon1", "cam1")}, in(3h), in(4h))));
   accepted(by("admin", ask::Revoke{"sam"}));
@@ -321,7 +334,9 @@ TEST_F(Bookings, ExactlyThoseThatFitAreAccepted) {
       ASSERT_EQ(submit(by("ada", ask::Unbook{name}))->outcome == Outcome::accepted, held.erase(name) == 1);
       continue;
     }
-    Held asked{.monitor = static_cast<unsigned>(1 + random() % 5), .camera = static_cast<unsigned>(1 + random() % 4), .from = static_cast<unsigned>(random() % 24)};
+    Held asked{.monitor = static_cast<unsigned>(1 + random() % 5),
+               .camera = static_cast<unsigned>(1 + random() % 4),
+               .from = static_cast<unsigned>(random() % 24)};
     asked.to = asked.from + 1 + random() % 4;
     bool fits = true;
     for (unsigned hour = asked.from; hour < asked.to; ++hour) {
@@ -332,8 +347,9 @@ TEST_F(Bookings, ExactlyThoseThatFitAreAccepted) {
         fits = fits && other.monitor != asked.monitor && cameras.size() <= 2;
       }
     }
-    const Answer answer = submit(booking(name, {route(fmt::format("mon{}", asked.monitor), fmt::format("cam{}", asked.camera))},
-                                         day + 1h * asked.from, day + 1h * asked.to));
+    const Answer answer =
+        submit(booking(name, {route(fmt::format("mon{}", asked.monitor), fmt::format("cam{}", asked.camera))},
+                       day + 1h * asked.from, day + 1h * asked.to));
     ASSERT_EQ(answer->outcome == Outcome::accepted, fits) << round << ' ' << answer->reason;
     if (fits) held[name] = asked;
     refused += fits ? 0 : 1;

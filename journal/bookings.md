@@ -1,0 +1,35 @@
+# Bookings
+
+## The problem
+
+A buyer's trial booked tomorrow's match as a scheduled take. That take held its link from the moment it was accepted until long after the match, so today's take was refused, and so was a second match.
+A lock tonight cancelled it, and it needed `--force` while the truck was off. All three follow from what a cue is: a take on a timeline, which nodes hold, locks stop and admission counts.
+
+## The options
+
+| Option | For | Against |
+|---|---|---|
+| Give cues an interval, and admit by time | One concept. A cut-off node fires it | Every rule about timelines (locks, undo, swaps, adoption, recovery) gains a case for takes that do not count yet. The accounts are one tree for each flow, with no time in them |
+| A scheduler outside the registry | No change to the log | It cannot refuse a take, and needs its own durability and failover |
+| **A record in the log, which the leader turns into salvos 2 s ahead** | Nodes, locks, the as-run log and the judge see only ordinary salvos | It needs a quorum and contact with the node at the due time, or it is late |
+
+Only the third was built.
+
+## Decisions
+
+- **Exactly once.** A booking's salvo ids are its serial and a count, which rises only when the log holds the last one. The salvo goes straight into the leader's own queue, which ends with its term.
+  Sent through the request tracker, it could be forwarded to a new leader that had meanwhile closed the booking. `EachStepIsTakenOnce` kills the leader around both moments of both edges.
+- **What happened is stored**, since the history forgets after 50,000 salvos, which is minutes on a busy plant. Each entry holds the whole booking, so one thing at a time is under way for each.
+- **Tried before it is sent.** A dry run each second leaves one reason on the booking. Forcing the take was the other way to start with no truck, but it cuts to black, and passes drains and overload too.
+- **A lock at the due time is final**, where an absent source is not. Otherwise an unlock would cut the programme by itself.
+- **A take is warned of a later booking, not refused.** It has no end, so refusing it would make a link useless from the day that it was first booked, which was the fault to be cured.
+- **No pre-emption.** What is in the way may be a match that overran, and may have been routed before the booking existed, so nobody was warned. Naming it early leaves the choice to a person. An option to pre-empt, under the right to override, would fit in `BookingSteps::start_take`.
+- **Two ways to count unbooked load.** A take reads the flows' trees, and only on booked links that could be full. The list and the metrics walk every route, which is exact, and names the destinations.
+  The quick count errs in two ways: it may warn a salvo whose routes free room only together, and it misses a forced route whose path is down. The list shows the truth in both.
+
+## Not done
+
+- A scheduled take still holds its room from when it is accepted.
+- A route on the booking's own destination counts as in its way, since a link must carry the old flow and the new together.
+- Bookings count links, not CPU time. `apply` and `drain` do not refuse a change that spoils a booking. It shows `trouble` after an `apply`, but a drain shows only when it falls due.
+- No booking repeats, spans regions, or is all or nothing.
