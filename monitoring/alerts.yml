@@ -207,12 +207,12 @@ groups:
           summary: "A leg of an input of {{ $labels.process }} is dead or loses packets."
           description: "`fabric why` on a destination of that source names the leg."
       - alert: FabricBookingInTrouble
-        expr: max by (job, booking) (fabric_booking_in_trouble) > 0
+        expr: max by (job) (fabric_status_bookings_in_trouble) > 0
         for: 10s
         labels: {severity: warning}
         annotations:
-          summary: "The booking {{ $labels.booking }} cannot have all its routes, or give them up."
-          description: "`fabric bookings` says what is in its way."
+          summary: "{{ $value }} bookings cannot have all their routes, or give them up."
+          description: "`fabric bookings` names them, and what is in their way."
       - alert: FabricOutputUnpaced
         expr: >-
           increase(fabric_edge_packets_unpaced[5m]) > 0

@@ -93,12 +93,15 @@ void write_gateways(Exposition& out, const StatusSnapshot& status) {
 
 void write_bookings(Exposition& out, const StatusSnapshot& status) {
   std::array<std::uint64_t, std::size(kBookingWords)> counts{};
+  std::uint64_t troubled = 0;
   out.begin("booking_in_trouble", "gauge");
   for (const SeenBooking& seen : survey_bookings(status)) {
     ++counts[static_cast<std::size_t>(seen.stage)];
+    troubled += seen.is_in_trouble() ? 1 : 0;
     if (seen.is_in_trouble()) out.sample(1, ",booking=" + quote(seen.booking->name()));
   }
   out.tally("status_bookings", "status", kBookingWords, counts);
+  out.gauge("status_bookings_in_trouble", troubled);
 }
 
 // The machine may have taken up a later edition, with things that this one cannot name.
