@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/io/lending_mutex.h"
+#include "host/runtime/chassis.h"
 #include "host/runtime/control_detour.h"
 #include "host/runtime/control_inbox.h"
 #include "host/runtime/control_network.h"
@@ -40,11 +41,12 @@ struct LoopOptions {
   bool shared_memory = false;                     // for links within the host
   bool kernel_forwarding = false;                 // for a router's big flows, where the host allows it
   std::optional<pb::HostIdentity> identity = {};  // of a host that dials
+  std::vector<LinkId> udp_links = {};             // which use no shared memory
 };
 
 // The machine's thread sleeps in one call, on the urgent sockets and the mailbox. Everything else is
 // collected at each wake-up. The machine must be destroyed after `run` returns and before the loop is.
-class Loop final : public Io {
+class Loop final : public Io, public TrunkRooms {
  public:
   // Opens the process's ports, but for HTTP. Throws if one cannot be had.
   Loop(const Plant& plant, ProcessId self, const LoopOptions& options);
@@ -53,6 +55,10 @@ class Loop final : public Io {
 
   // A pinned thread has a standby thread, so the machine may be run by either, one at a time.
   void run(Machine& machine, const std::optional<Pin>& pin = {});
+
+  // The same, on the threads of a chassis.
+  void run(Machine& machine, Chassis& chassis, std::size_t card,
+           const std::function<void()>& before_each_turn);
 
   // For any thread.
   void stop();
@@ -71,6 +77,7 @@ class Loop final : public Io {
   FaultInjector& faults() { return faults_; }
   Lines& lines() { return links_.lines(); }
 
+  TrunkRoom lend_room(PortId port, Lane lane) override;
   void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
   void send_big(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams) override {
     shards_.send(port, lane, stream, datagrams);
@@ -139,6 +146,8 @@ class Loop final : public Io {
   TrueTime step(Machine& role, bool urgent);
   void plan_sleep(TrueTime wanted, Sleep& plan);
   bool sleep(Sleep& plan);
+  bool note_causes(unsigned causes, Sleep& plan);
+  void stop_workers();
   void watch_sockets();
   void tend_sockets(TrueTime now);
   void follow_interfaces(const InterfaceNumbers& numbers);
@@ -194,6 +203,8 @@ class Loop final : public Io {
   TrueTime slept_;
   std::optional<StandbyThread> standby_thread_;
   std::uint64_t wake_ups_ = 0;
+  Chassis* chassis_ = nullptr;
+  std::size_t card_ = 0;
 };
 
 }  // namespace fabric::runtime

@@ -16,6 +16,7 @@
 #include "registry/evidence/transit.h"
 #include "registry/migration/migration.h"
 #include "registry/planning/passings.h"
+#include "registry/planning/booked_load.h"
 #include "registry/planning/reservations.h"
 #include "registry/planning/standby.h"
 
@@ -80,6 +81,7 @@ struct Context {
   Doubts doubts{plant};
   Standby standby;
   Passings passings;
+  BookedLoad booked{plant};  // read it through `booked_load`
 
   void advance(LocalTime time) {
     now = time;
