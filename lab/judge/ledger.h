@@ -31,7 +31,7 @@ struct Take {
   std::vector<std::int64_t> named;    // that, and every frame named for it since, in order
   std::optional<std::int64_t> fired;  // where the output was seen to change
   bool at_start = false;              // that was as its node started again, which shows nothing of its frame
-  bool taken_over = false;  // the first answer said that it was replaced
+  bool taken_over = false;            // the first answer said that it was replaced
   bool replaced = false;              // an answer said that a later take cut first, which excuses nothing
   bool unchanged = false;             // an answer said that a lock left it no cut to make
   bool kept_out = false;              // or that a lock had it skipped on its frame

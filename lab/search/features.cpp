@@ -92,7 +92,8 @@ void add_open_salvos(Pen& pen, const Theme& theme) {
     pen.begin("salvo", is_first ? when : pen.during(first, static_cast<int>(wait / 1us)));
     const std::string routes = pen.routes(1);
     pen.add(R"(id = "s{}", {})", ++pen.salvos, routes);
-    if (pen.dice.chance(0.2)) is_first ? pen.add(R"(require = "all")") : pen.add("scheduled_in_ms = {}", pen.roll(60, 400));
+    if (pen.dice.chance(0.2))
+      is_first ? pen.add(R"(require = "all")") : pen.add("scheduled_in_ms = {}", pen.roll(60, 400));
     pen.end();
   }
   if (pen.dice.chance(0.5)) interrupt(pen, wait);

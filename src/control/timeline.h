@@ -148,10 +148,10 @@ inline void fold(Timeline& timeline, const Take& take, PlantTime due) {
   timeline.cut = cut_after(timeline.cut, due);
 }
 
-// Gives a take the instant that was picked, and its frame for that. Takes that were asked for at once keep their
-// order, so any before it move to that place too, where it takes their levels over. They keep their frames, as
-// if they had been rescheduled. All of them pass the cues for later instants. So whichever order picks come in,
-// a node and the log end with the same timeline. `moved` is called for each of those others.
+// Gives a take the instant that was picked, and its frame for that. Takes that were asked for at once keep
+// their order, so any before it move to that place too, where it takes their levels over. They keep their
+// frames, as if they had been rescheduled. All of them pass the cues for later instants. So whichever order
+// picks come in, a node and the log end with the same timeline. `moved` is called for each of those others.
 template <class Moved>
 void bring_forward(Timeline& timeline, Revision entry, PlantTime time, FrameNumber frame, Moved moved) {
   const auto own = std::ranges::find(timeline.takes, entry, &Take::entry);

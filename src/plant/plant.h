@@ -277,8 +277,8 @@ struct Plant {
   Rate house_rate;
   TimeZone time_zone;
   bool allow_faults = false;
-  // Every salvo that can be is open, so none rests on a forecast. That costs a calm plant a round trip, and is
-  // for hosts that stall with no warning, and for tests (journal/picking.md).
+  // Every salvo that can be is open, so none rests on a forecast. That costs a calm plant a round trip, and
+  // is for hosts that stall with no warning, and for tests (journal/picking.md).
   bool pick_frames = false;
   std::vector<std::string> allowed_origins;  // web pages that may call the API from elsewhere
   std::vector<std::string> nmos_registries;  // outside ones, which nodes register with

@@ -67,8 +67,9 @@ void print_phases(const json::value& salvo) {
                                            : fmt::format("had its {} after {} ms", step, ms(had)));
   }
   if (const json::value* pick = phases.as_object().if_contains("pick")) {
-    std::cout << fmt::format("Its frame was picked after {} ms, and was set by: {} ({}).\n", ms(pick->at("made_ms")),
-                             text_of(*pick, "set_by"), printable_line(text_of(*pick, "node")));
+    std::cout << fmt::format("Its frame was picked after {} ms, and was set by: {} ({}).\n",
+                             ms(pick->at("made_ms")), text_of(*pick, "set_by"),
+                             printable_line(text_of(*pick, "node")));
   }
   const double frame_ms = frame.is_number() ? frame.to_number<double>() : 0;
   double length_ms = std::max(frame_ms, 1.0);

@@ -324,7 +324,8 @@ bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
   if (SABOTAGED("fire-late")) return named.frame <= frame;
   if (named.frame > frame || named.late || runs_[take].state != TakeState::accepted) return false;
   // A pick that this node lacks may have let a later take replace it, and its client may have been told so.
-  if (named.awaits_pick() && !named.alone && is_covered(timeline_, named, std::mem_fn(&Take::is_open))) return false;
+  if (named.awaits_pick() && !named.alone && is_covered(timeline_, named, std::mem_fn(&Take::is_open)))
+    return false;
   return named.frame == named.place || !superseded(take, frame + 1);
 }
 

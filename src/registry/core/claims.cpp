@@ -61,7 +61,8 @@ bool Claims::block(const SalvoRequest& request, ProcessId via) const {
   if (concerns_.empty()) return false;
   const Verb verb = verb_of(request.intent);
   const bool keeps_users_order = !is_edit(verb) || verb == Verb::lock;
-  return shares_any(request, concerns_) || cannot_pass(request) || (keeps_users_order && rereading_.contains(via)) ||
+  return shares_any(request, concerns_) || cannot_pass(request) ||
+         (keeps_users_order && rereading_.contains(via)) ||
          (keeps_users_order &&
           (is_undo(request) ? users_ : unresolved_).contains(digest(user_of(request.who))));
 }
@@ -73,14 +74,16 @@ bool Claims::cannot_pass(const SalvoRequest& request) const {
   return std::ranges::any_of(request.routes, [&](const RouteRequest& route) {
     const auto [first, end] = passable_.equal_range(route.destination);
     return std::any_of(first, end, [&](const auto& each) {
-      return !may_pass || !std::ranges::equal(each.second.flows, route.flows, [](FlowId earlier, FlowId later) {
-        return earlier == kKeepFlow || later != kKeepFlow;
-      });
+      return !may_pass ||
+             !std::ranges::equal(each.second.flows, route.flows, [](FlowId earlier, FlowId later) {
+               return earlier == kKeepFlow || later != kKeepFlow;
+             });
     });
   });
 }
 
-std::vector<std::pair<SalvoKey, DestinationId>> Claims::passed_by(const SalvoRequest& request, const SalvoResult& result) const {
+std::vector<std::pair<SalvoKey, DestinationId>> Claims::passed_by(const SalvoRequest& request,
+                                                                  const SalvoResult& result) const {
   std::vector<std::pair<SalvoKey, DestinationId>> passed;
   if (passable_.empty() || !is_take_at_once(request)) return passed;
   for (const RouteResult& route : result.routes) {

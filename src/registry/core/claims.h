@@ -29,7 +29,8 @@ class Claims {
   bool block(const SalvoRequest& request, ProcessId via) const;
   bool have_edit_of(const SalvoRequest& request) const;  // the same, counting only locks and other edits
   // The routes that an accepted request goes ahead of, which are then replaced.
-  std::vector<std::pair<SalvoKey, DestinationId>> passed_by(const SalvoRequest& request, const SalvoResult& result) const;
+  std::vector<std::pair<SalvoKey, DestinationId>> passed_by(const SalvoRequest& request,
+                                                            const SalvoResult& result) const;
   bool have_salvo(SalvoKey key) const { return concerns_.contains(key); }
   bool await_node() const { return await_node_; }
   std::size_t routes() const { return routes_; }

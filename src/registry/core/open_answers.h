@@ -41,13 +41,14 @@ class OpenAnswers {
     std::function<void()> reassure;
   };
 
-  // After a change of leader, a later salvo may yet turn out to have been picked for a sooner frame. It would then
-  // have replaced a route of this one.
+  // After a change of leader, a later salvo may yet turn out to have been picked for a sooner frame. It would
+  // then have replaced a route of this one.
   bool is_open(const std::string& id) const {
     const auto salvo = context_.state.history().record(digest(id));
     if (!salvo) return false;
     const auto leaves_it_open = [&](const Take& take) {
-      return take.is_open() && (take.entry == salvo->entry || (take.entry > salvo->entry && take.opens < salvo->result.time));
+      return take.is_open() &&
+             (take.entry == salvo->entry || (take.entry > salvo->entry && take.opens < salvo->result.time));
     };
     return std::ranges::any_of(salvo->result.routes, [&](const RouteResult& route) {
       if (!is_pending(route.state) || route.destination >= context_.state.destinations()) return false;

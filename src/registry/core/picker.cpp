@@ -26,7 +26,8 @@ void pass_on_pick(Context& context, const pb::Pick& pick) {
   }
 }
 
-Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone, Revision entry) {
+Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone,
+                           Revision entry) {
   forget(key);
   Salvo& salvo = salvos_[key] = {.opens = opens, .bound = result.time, .alone = alone, .turn = entry};
   turns_ = std::max(turns_, entry);
@@ -37,7 +38,8 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
     open_[route.destination].push_back(key);
     for (const Take& take : context_.state.timeline(route.destination).takes) {
       if (take.immediate && !take.is_open() && take.entry < entry && take.place <= route.frame)
-        salvo.after = std::max(salvo.after, due_at(context_.plant.destinations[route.destination], take.place - 1) + 1ns);
+        salvo.after = std::max(salvo.after,
+                               due_at(context_.plant.destinations[route.destination], take.place - 1) + 1ns);
     }
   }
   Nanos way{0};
@@ -151,13 +153,16 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
 // pass an earlier one.
 bool Picker::is_awaited(const Salvo& salvo, ProcessId node) const {
   const Party& party = salvo.parties.at(node);
-  const auto follows_open = [&](DestinationId id) { return salvos_.at(open_.at(id).front()).turn < salvo.turn; };
+  const auto follows_open = [&](DestinationId id) {
+    return salvos_.at(open_.at(id).front()).turn < salvo.turn;
+  };
   return !party.ready && (!salvo.own || !is_past_waiting_for(context_, node) ||
                           std::ranges::any_of(party.destinations, follows_open));
 }
 
 void Picker::decide(SalvoKey key, Salvo& salvo) {
-  const auto awaited = std::ranges::find_if(salvo.parties, [&](const auto& each) { return is_awaited(salvo, each.first); });
+  const auto awaited =
+      std::ranges::find_if(salvo.parties, [&](const auto& each) { return is_awaited(salvo, each.first); });
   if (!salvo.alone && awaited == salvo.parties.end()) {
     name(key, salvo, soonest(salvo), true);
   } else if (context_.steady() >= salvo.last_call && salvo.alone && !std::exchange(salvo.asked_again, true)) {
@@ -166,7 +171,9 @@ void Picker::decide(SalvoKey key, Salvo& salvo) {
     for (const auto& [node, party] : salvo.parties) salvo.last_call += 2 * way_to(node);
     tell(key, salvo);
   } else if (context_.steady() >= salvo.last_call) {
-    name(key, salvo, {salvo.bound, Picked::BOUND, awaited == salvo.parties.end() ? context_.self : awaited->first}, salvo.own);
+    name(key, salvo,
+         {salvo.bound, Picked::BOUND, awaited == salvo.parties.end() ? context_.self : awaited->first},
+         salvo.own);
   }
 }
 
@@ -201,8 +208,10 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
   for (const auto& [node, party] : salvo.parties) {
     if (!party.ready) continue;
     // Where messages are often held up for as long, both of those may have been by chance.
-    const bool is_habit = context_.lateness.share_held_up(node, party.detour / 2, Nanos::max()) > kWorthAFrame;
-    const Nanos delay = std::max(context_.lateness.of_node(context_.steady(), node).delay, is_habit ? 0ns : party.detour);
+    const bool is_habit =
+        context_.lateness.share_held_up(node, party.detour / 2, Nanos::max()) > kWorthAFrame;
+    const Nanos delay =
+        std::max(context_.lateness.of_node(context_.steady(), node).delay, is_habit ? 0ns : party.detour);
     reached.emplace_back(node, now + way_to(node) + delay);
     PlantTime time = now;
     for (const DestinationId id : party.destinations)
@@ -231,15 +240,16 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
   return choice;
 }
 
-// The soonest instant that a node which was not heard may hold. If the salvo had a later one, that node's route
-// could turn out to have cut before it. But it must keep its place behind the takes before it.
+// The soonest instant that a node which was not heard may hold. If the salvo had a later one, that node's
+// route could turn out to have cut before it. But it must keep its place behind the takes before it.
 PlantTime Picker::soonest_unheard(SalvoKey key, const Salvo& salvo) const {
   PlantTime time = salvo.opens;
   for (const auto& [node, party] : salvo.parties) {
     for (const DestinationId id : party.destinations) {
       for (const Take& take : context_.state.timeline(id).takes) {
         if (take.key == key) break;
-        time = std::max(time, due_at(context_.plant.destinations[id], take.place - (take.immediate ? 1 : 0)) + 1ns);
+        time = std::max(time,
+                        due_at(context_.plant.destinations[id], take.place - (take.immediate ? 1 : 0)) + 1ns);
       }
     }
   }
@@ -321,7 +331,8 @@ pb::Control Picker::word_of(SalvoKey key, const Salvo& salvo) const {
   };
   pb::Control message;
   fill(*message.mutable_pick(), key, salvo.picked.value_or(PlantTime{}));
-  for (const auto& [later, time] : salvo.passed_by) fill(*message.mutable_pick()->add_passed_by(), later, time);
+  for (const auto& [later, time] : salvo.passed_by)
+    fill(*message.mutable_pick()->add_passed_by(), later, time);
   return message;
 }
 

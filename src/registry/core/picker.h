@@ -27,7 +27,8 @@ class Picker {
   PlantTime last_bound(const SalvoRequest& request);
   bool concerns(const SalvoRequest& request) { return last_bound(request) != PlantTime{}; }
 
-  // Whether a lone node may already have picked a frame before that cue's, of which the log would then not know.
+  // Whether a lone node may already have picked a frame before that cue's, of which the log would then not
+  // know.
   bool may_pass(const SalvoRequest& cue);
 
   void on_ready(ProcessId node, const pb::Ready& ready);
@@ -50,7 +51,7 @@ class Picker {
     PlantTime bound;
     bool alone = false;
     std::uint64_t turn = 0;  // its place in the log's order
-    bool own = false;  // this leader proposed it, so no other has picked
+    bool own = false;        // this leader proposed it, so no other has picked
     PlantTime forecast = PlantTime::max();
     PlantTime entry_at = PlantTime::max();  // as in its Forecast
     boost::container::flat_map<ProcessId, Party> parties;
@@ -88,7 +89,8 @@ class Picker {
   Proposals& proposals_;
   std::function<void()> on_closed_;
   std::map<SalvoKey, Salvo> salvos_;  // each until its frame has passed
-  boost::unordered_flat_map<DestinationId, boost::container::small_vector<SalvoKey, 2>> open_;  // until closed
+  boost::unordered_flat_map<DestinationId, boost::container::small_vector<SalvoKey, 2>>
+      open_;  // until closed
   std::uint64_t turns_ = 0;
   log::Term term_ = 0;
   bool knows_all_ = false;

@@ -12,7 +12,8 @@ class Reassurance {
   // does well to ask another.
   void offer(const Context& context, const Patience& patience, SteadyTime came) {
     const Nanos age = context.steady() - came;
-    if (!patience.on_queued || age < hedging::next_word(told_at_) || !context.log->is_prompt(context.now)) return;
+    if (!patience.on_queued || age < hedging::next_word(told_at_) || !context.log->is_prompt(context.now))
+      return;
     told_at_ = age;
     patience.on_queued();
   }

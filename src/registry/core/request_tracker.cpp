@@ -96,9 +96,11 @@ void RequestTracker::confirm_resend(const std::shared_ptr<const SalvoRequest>& r
     if (!confirmed) return done(no_answer(request->id));
     const auto answer = answer_resend(context_, *request);
     if (answer->resent && answer->stopped.empty())
-      return open_.add(request->id, deadline, done,
-                       [this, request] { return answer_resend(context_, *request); },
- [this, request, came = deadline - timing::kRequestLife, said = Reassurance()]() mutable { said.offer(context_, request->patience, came); });
+      return open_.add(
+          request->id, deadline, done, [this, request] { return answer_resend(context_, *request); },
+          [this, request, came = deadline - timing::kRequestLife, said = Reassurance()]() mutable {
+            said.offer(context_, request->patience, came);
+          });
     if (!answer->resent || is_full()) return done(answer);
     // A lock's answer waits for the nodes, whichever sending it is to.
     stops_.add_lock(request, true, deadline, done);
@@ -265,8 +267,9 @@ void RequestTracker::answer(const OpenRequest& open, const pb::Entry& entry) {
 
 void RequestTracker::answer_once_named(const OpenRequest& open) {
   const std::string& id = open.request().id;
-  open_.add(id, open.deadline(), open.done, [this, id] { return on_record(context_, id); },
- [this, open = open]() mutable { open.reassure(context_); });
+  open_.add(
+      id, open.deadline(), open.done, [this, id] { return on_record(context_, id); },
+      [this, open = open]() mutable { open.reassure(context_); });
 }
 
 void RequestTracker::answer_without_entry(const OpenRequest& open) {

@@ -188,16 +188,18 @@ bool TakeProposer::can_open(const SalvoRequest& request, const Plan& plan) {
 // A node may pick for itself only where that changes no order, since its word may never come.
 bool TakeProposer::may_pass_cue(const Plan& plan) const {
   const auto is_near_cue = [&](const Plan& other) {
-    return other.result.verb <= Verb::fire && other.forecast.routes() == 0 && plan.opens <= other.result.time &&
-           other.result.time <= plan.result.time;
+    return other.result.verb <= Verb::fire && other.forecast.routes() == 0 &&
+           plan.opens <= other.result.time && other.result.time <= plan.result.time;
   };
-  return proposals_.any_plan(is_near_cue) || std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
-    if (route.state != TakeState::accepted) return false;
-    const FrameNumber first = first_due(context_.plant.destinations[route.destination], plan.opens);
-    return std::ranges::any_of(context_.state.timeline(route.destination).takes, [&](const Take& take) {
-      return !take.immediate && first <= take.place && take.place <= route.frame;
-    });
-  });
+  return proposals_.any_plan(is_near_cue) ||
+         std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
+           if (route.state != TakeState::accepted) return false;
+           const FrameNumber first = first_due(context_.plant.destinations[route.destination], plan.opens);
+           return std::ranges::any_of(
+               context_.state.timeline(route.destination).takes, [&](const Take& take) {
+                 return !take.immediate && first <= take.place && take.place <= route.frame;
+               });
+         });
 }
 
 // The entry seconds any hints, since its nodes fetch as soon as they have it.

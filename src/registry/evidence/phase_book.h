@@ -30,7 +30,7 @@ struct PickPhase {
 struct SalvoPhases {
   PlantTime stored;  // when this replica applied its entry
   boost::container::small_vector<NodePhases, 1> nodes;
-  PickPhase pick;  // if it was open
+  PickPhase pick;           // if it was open
   bool is_overdue = false;  // every node in contact has had time to tell
 };
 

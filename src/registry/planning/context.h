@@ -15,8 +15,8 @@
 #include "registry/evidence/stored_lamps.h"
 #include "registry/evidence/transit.h"
 #include "registry/migration/migration.h"
-#include "registry/planning/passings.h"
 #include "registry/planning/booked_load.h"
+#include "registry/planning/passings.h"
 #include "registry/planning/reservations.h"
 #include "registry/planning/standby.h"
 

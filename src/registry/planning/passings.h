@@ -1,6 +1,6 @@
-// The routes of armed salvos that later takes have gone ahead of. Such a route ends as `replaced`, so that the
-// later take is not undone. Each passing is in the later take's entry, so a new leader knows of it too. It
-// matters only while the armed request lives, so no snapshot has it.
+// The routes of armed salvos that later takes have gone ahead of. Such a route ends as `replaced`, so that
+// the later take is not undone. Each passing is in the later take's entry, so a new leader knows of it too.
+// It matters only while the armed request lives, so no snapshot has it.
 #pragma once
 
 #include <map>
@@ -28,7 +28,8 @@ class Passings {
   // Not by a take that has since been stopped, or has failed.
   bool has(const State& state, SalvoKey key, DestinationId destination) const {
     const auto is_stopped = [&](const RouteResult& route) {
-      return route.destination == destination && (is_called_off(route.state) || route.state == TakeState::failed);
+      return route.destination == destination &&
+             (is_called_off(route.state) || route.state == TakeState::failed);
     };
     const auto [first, end] = passed_.equal_range({key, destination});
     return std::any_of(first, end, [&](const auto& each) {

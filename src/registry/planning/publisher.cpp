@@ -387,10 +387,11 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
   send_to_node(node, *message, heading.has_forecast());
 }
 
-// Where packets are being lost, a stream's resend would cost a take a frame or more. Elsewhere the copies would
-// only be work for the routers and the node, since several replicas send each of these already.
+// Where packets are being lost, a stream's resend would cost a take a frame or more. Elsewhere the copies
+// would only be work for the routers and the node, since several replicas send each of these already.
 void Publisher::send_to_node(ProcessId node, pb::Control& message, bool is_awaited) {
-  if (is_awaited && context_.doubts.any_link(context_.steady())) return context_.channel.send_urgent(node, message);
+  if (is_awaited && context_.doubts.any_link(context_.steady()))
+    return context_.channel.send_urgent(node, message);
   context_.channel.send(node, message);
 }
 

@@ -151,7 +151,8 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
 void TakeChanges::end_taken_over(DestinationId destination, Timeline& timeline) {
   for (std::size_t i = timeline.takes.size(); i-- > 0;) {
     const Take& take = timeline.takes[i];
-    if (take.place == take.frame || !take.immediate || take.is_open() || take.early || take.reschedules > 0) continue;
+    if (take.place == take.frame || !take.immediate || take.is_open() || take.early || take.reschedules > 0)
+      continue;
     const auto is_sooner = [&](const Take& later) { return !later.is_open() && later.frame < take.frame; };
     if (!is_covered(timeline, take, is_sooner)) continue;
     RouteResult* route = drafts_.take(take.key, destination, take.route);
@@ -162,8 +163,8 @@ void TakeChanges::end_taken_over(DestinationId destination, Timeline& timeline) 
   }
 }
 
-// A route that was taken for rescheduled may turn out to have cut on its salvo's own frame. If it was withdrawn
-// it keeps the frame that it had, as any other does that cut on an earlier one.
+// A route that was taken for rescheduled may turn out to have cut on its salvo's own frame. If it was
+// withdrawn it keeps the frame that it had, as any other does that cut on an earlier one.
 void TakeChanges::end(SalvoKey key, RouteResult& route, ReportedTake reported) {
   const FrameNumber had = route.frame;
   conclude(route, reported);

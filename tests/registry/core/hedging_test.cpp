@@ -50,7 +50,8 @@ TEST_F(Hedging, ATakeOnAHealthyNodeWaitsForNoSalvoThatRequiresAll) {
     sim.set_paused(node, true);
     sim.at(sim.now() + 600ms, [&] { sim.set_paused(node, false); });
     const std::string source = loses_leader ? "cam1" : "cam2";
-    const SalvoRequest all{.id = id, .require_all = true, .routes = {route("mon1", source), route("far1", source)}};
+    const SalvoRequest all{
+        .id = id, .require_all = true, .routes = {route("mon1", source), route("far1", source)}};
     Answer whole;
     on(via, [&](LocalTime now) { registry(via).submit(now, all, [&](const Answer& got) { whole = got; }); });
     run(50ms);
