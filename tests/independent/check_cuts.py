@@ -255,7 +255,7 @@ class Cuts:
         )
 
     def check_taken_over(self, take: Take) -> None:
-        """It never plays, and takes that were under way with it, or came later, had asked for all its levels."""
+        """It never plays, and takes that were under way with it had asked for all its levels."""
         rivals = [
             other
             for other in self.takes

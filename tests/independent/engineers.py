@@ -76,7 +76,8 @@ class Engineers:
         """As docs/changing.md says, on a host where `fabric up` runs."""
         with self.editing:
             newcomer = f"{seat}{SUCCESSOR}{next(self.numbers)}"
-            body = {"toml": plant_text(self.plant.text, draw, self.parts, self.plant.seated | {seat: newcomer})}
+            seated = self.plant.seated | {seat: newcomer}
+            body = {"toml": plant_text(self.plant.text, draw, self.parts, seated)}
             if not self.edit(draw, "apply", body, {"replaces": seat}):
                 return False
             if not wait_for(lambda: self.plant.adopt([newcomer]), 30):
