@@ -107,4 +107,4 @@ CI now pauses before the first real-time stage, and runs the sanitized plants ap
 With the loops alone, a run lost 62 s in the release build's real time and passed it. It failed `console.Demo` under ASan, whose plant was swamped on three CPUs, so that the lead moved between the test's reading and its click.
 
 The next run was cold, had other builds beside its first stages, and took 1,884 s. Twenty seconds into the release build's real time the host withheld 180 s in 15 s, loops or no loops, for no reason that we found.
-Only the independent check failed, and [rightly](picking.md#why-it-is-set-aside). The sanitized plants passed, with 6 s withheld.
+Only the independent check failed, and [rightly](picking.md#two-false-answers). The sanitized plants passed, with 6 s withheld.

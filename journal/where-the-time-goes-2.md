@@ -1,7 +1,6 @@
 # Where the time goes, with picked frames
 
-**"Picks" below is 1aabfd84, whose salvo protocol was [set aside](picking.md#why-it-is-set-aside) while these runs were under way. Its figures are not the product's.**
-The product keeps that build's encrypted links and its handling of overload, with the salvo protocol of "before". That mix has not run on separate machines.
+**"Picks" below is 1aabfd84, whose salvo protocol gave [false answers](picking.md#two-false-answers). Those have since been fixed, and its margin cut.**
 
 ## The question
 
