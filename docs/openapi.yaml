@@ -1160,7 +1160,7 @@ components:
         link_offset_reason: {$ref: "#/components/schemas/Destination/properties/link_offset_reason"}
         destination: {type: string}
         time: {$ref: "#/components/schemas/Time"}
-        status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified, unknown]}
+        status: {enum: [live, pending, degraded, failed, fallback, marked, stale, idle, unverified, unknown]}
         summary: {type: string}
         findings:
           type: array
@@ -1208,7 +1208,7 @@ components:
         result:
           anyOf:
             - *result
-            - {enum: [started, removed, marked, skipped, clear, unheard, heard, horizon, missing, more]}
+            - {enum: [started, removed, marked, skipped, fallback, clear, unheard, heard, horizon, missing, more]}
         since: {$ref: "#/components/schemas/Time"}
         reason: {type: string}
     Plant:
@@ -1254,7 +1254,7 @@ components:
         put_back:
           $ref: "#/components/schemas/Levels"
           description: Of a third-party receiver, the route that gives it what it has now, if there is one
-        status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified]}
+        status: {enum: [live, pending, degraded, failed, fallback, marked, stale, idle, unverified]}
         alignment: {enum: [none, proven, assumed, bounded, unaligned]}
         within_us: {type: integer, description: The most by which its levels can be apart if they are bounded}
         protection: {enum: [none, single, both]}

@@ -4,6 +4,7 @@
 #include "lab/judge/as_run_log.h"
 #include "lab/judge/hearing.h"
 #include "plant/channel_map.h"
+#include "plant/fallbacks.h"
 
 namespace fabric::lab {
 namespace {
@@ -61,6 +62,12 @@ class Audit {
     return run.route_known && (run.marked_levels == 0 || is_routed(run));
   }
 
+  // The fallback that played unmarked, if one did.
+  std::string_view covering(const FrameSpan& run) const {
+    if (run.fallback == 0 || run.fallback_marks != 0) return {};
+    return fallback_name(hearing_.plant, destination_.fallbacks[run.fallback - 1]);
+  }
+
   bool is_in_gap(std::int64_t frame) const {
     return log_.admits_gap(tape_.grid().due(frame) - 1us, tape_.grid().due(frame) + 1us);
   }
@@ -69,7 +76,8 @@ class Audit {
     const auto runs = tape_.from(line.frame);
     if (runs.empty() || runs.front().frame > line.frame || !runs.front().route_known) return false;
     const FrameSpan& run = runs.front();
-    if (line.result == "marked") return run.marked_levels == 0;
+    if (line.result == "fallback") return line.to != covering(run);
+    if (line.result == "marked") return run.marked_levels == 0 || !covering(run).empty();
     if (line.result == "clear") return run.marked_levels != 0;
     // A node that heard late of a change of link offset cut at the time that the old one gave.
     const Grid& grid = tape_.grid();
@@ -102,8 +110,10 @@ class Audit {
       return;
     for (const std::int64_t frame :
          {run.frame, std::min(run.end, tape_.first_due_at(hearing_.finished)) - 1}) {
-      const Line* last = last_of(frame, {"marked", "skipped", "removed", "clear"});
-      if ((last != nullptr && last->result != "clear") || was_unheard(frame)) continue;
+      const Line* last = last_of(frame, {"marked", "skipped", "removed", "clear", "fallback"});
+      const bool tells = last != nullptr && last->result != "clear" &&
+                         (last->result == "removed" || covering(run) == (last->result == "fallback" ? last->to : ""));
+      if (tells || was_unheard(frame)) continue;
       // The run may have begun in a gap.
       if (!log_.admits_gap(last != nullptr ? last->time : 0ns, tape_.grid().due(frame) + 1us))
         return accuse("unlogged_outage", frame, fmt::format("says that frame {} played", frame));

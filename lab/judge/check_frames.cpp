@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "lab/judge/excuses.h"
+#include "lab/judge/fallbacks.h"
 #include "lab/judge/inspector.h"
 #include "lab/judge/stays.h"
 
@@ -74,6 +75,10 @@ class FrameCheck {
     return parted ? Flaw::misaligned : run.flaw;
   }
 
+  static std::string cause(Flaw flaw, const FrameSpan& run) {
+    return flaw == Flaw::marked && run.fallback != 0 && run.fallback_marks == 0 ? "fallback" : cause_of(flaw, run.mark);
+  }
+
   TrueTime due_of(const FrameSpan& run, std::int64_t frame) const {
     return run.due + (tape_.grid().due(frame) - tape_.grid().due(run.frame));
   }
@@ -112,12 +117,12 @@ class FrameCheck {
       const Flaw flaw = flaw_of(run);
       const std::int64_t by_host = flaw == run.flaw ? count_spoiled(run, from, from + frames) : 0;
       spoiled += by_host;
-      if (flaw != Flaw::none) verdict_.unclean[cause_of(flaw, run.mark)] += frames;
+      if (flaw != Flaw::none) verdict_.unclean[cause(flaw, run)] += frames;
       if (flaw == Flaw::none) clean += frames;
       if (flaw != Flaw::none && !hearing_.is_away_from_slow_nodes(destination_, tape_.route(run)))
         from_slow_nodes += frames;
       if (flaw == Flaw::misaligned) verdict_.misaligned += frames;
-      if (run.marked_levels != 0) {
+      if ((run.fallback != 0 ? run.fallback_marks : run.marked_levels) != 0) {
         verdict_.marked += frames;
         verdict_.spared.marked += frames - by_host;
       }
@@ -184,11 +189,13 @@ class FrameCheck {
 
   void check_clock_mark(const FrameSpan& run) {
     if (!is_clock_mark(run.mark)) return;
-    const Excuses excuses(hearing_, destination_, tape_, run);
-    if (on_one_clock(hearing_.plant, tape_.route(run)) && !excuses.parted_by_jump()) {
+    const auto flows = run.fallback == 0 ? tape_.route(run) : destination_.fallbacks[run.fallback - 1];
+    const std::uint32_t marked = run.fallback == 0 ? run.marked_levels : run.fallback_marks;
+    const Excuses excuses(hearing_, destination_, tape_, run, flows);
+    if (on_one_clock(hearing_.plant, flows) && !excuses.parted_by_jump()) {
       accuse("P3", "muted_one_clock", run.due,
              frames_of(run) + ", were marked for their clock, and have only one");
-    } else if (destination_.levels[0].format.essence == Essence::video && !run.plays(0)) {
+    } else if (destination_.levels[0].format.essence == Essence::video && (marked & 1U) != 0) {
       accuse("P3", "muted_picture", run.due,
              frames_of(run) + ", lost the picture where muting the audio would do");
     }
@@ -229,11 +236,12 @@ class FrameCheck {
     if (run.flaw != Flaw::late) muted_ += (frames - shed) * tape_.grid().period();
     if (frames == 0) return;
     if (counted > 0) verdict_.unexcused_by_second[(first - hearing_.measured.from) / 1s] += counted;
-    if (!hearing_.options.strict && muted_ < kLastingMute && faulted == stalled) return;
+    const Nanos lasting = kLastingMute + (run.fallback != 0 ? longest_wait(destination_, tape_, run) : 0ns);
+    if (!hearing_.options.strict && muted_ < lasting && faulted == stalled) return;
 
     muted_ = 0ns;
     const std::string what = fmt::format("{} frames from {} were {}", frames, tape_.first_due_at(first - 1ms),
-                                         cause_of(run.flaw, run.mark));
+                                         cause(run.flaw, run));
     if (hearing_.faults.any({first - kAftermath, run.last_due})) {
       accuse("P6", "lost_frames", first, what + ", under faults that should have cost none");
     } else {

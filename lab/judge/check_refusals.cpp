@@ -335,6 +335,7 @@ class Grounds {
         std::ranges::transform(route, std::inserter(flows, flows.end()), whole_flow);
       };
       add(plant_.destinations[id].first_route);
+      std::ranges::for_each(plant_.destinations[id].fallbacks, add);
       for (const Take* take : ledger_.takes_for(id)) {
         if (take->salvo->due <= window_.until) add(take->flows);
       }

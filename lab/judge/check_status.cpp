@@ -95,6 +95,14 @@ class RowCheck {
     }
   }
 
+  void check_fallback() {
+    for (const FrameSpan& run : tape_.from(answer_.asked - kLiveWithin)) {
+      if (std::min(run.due, run.seen) > answer_.answered + kLateAfter) break;
+      if (run.flaw == Flaw::unread || (run.fallback != 0 && run.fallback_marks == 0)) return;
+    }
+    accuse("P4", "false_fallback", "it had not output a fallback for 3 s");
+  }
+
   // Never saying `live` or `both` would be true, and useless.
   void check_settled() {
     if (row_.status == Status::live && row_.protection == Protection::both) return;
@@ -270,6 +278,7 @@ void check_row(Hearing& hearing, const StatusAnswer& answer, DestinationId id, c
   if (answer.answered > hearing.finished) return;  // the witnesses had stopped watching the outputs
   RowCheck row(hearing, answer, id);
   if (status == Status::live) row.check_live(takes);
+  if (status == Status::fallback) row.check_fallback();
   if (must_be_settled) row.check_settled();
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/judge/fallbacks.h"
 #include "lab/judge/inspector.h"
 #include "lab/judge/needs.h"
 #include "lab/judge/stays.h"
@@ -30,13 +31,13 @@ Window lately(TrueTime due, Nanos recovery) { return {due - recovery, due + kOns
 }  // namespace
 
 Excuses::Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape,
-                 const FrameSpan& run)
+                 const FrameSpan& run, std::span<const FlowId> route)
     : hearing_(hearing),
       faults_(hearing.faults),
       destination_(destination),
       tape_(tape),
       run_(run),
-      route_(tape.route(run)),
+      route_(route),
       unprovable_(run.flaw == Flaw::marked && run.clock_levels == run.marked_levels &&
                   rests_on_doubtful_link()) {}
 
@@ -62,6 +63,7 @@ bool Excuses::rests_on_doubtful_link() const {
 }
 
 bool Excuses::cover(TrueTime due) const {
+  if (run_.fallback != 0) return cover_fallback(due);
   if (unprovable_) return true;
   if (!faults_.any(lately(due, kLongestRecovery))) return false;
   if (recovering(destination_.node, due) || clock_jumped(destination_.node, due)) return true;
@@ -74,6 +76,32 @@ bool Excuses::cover(TrueTime due) const {
     const bool for_its_clock = (run_.clock_levels >> level & 1) != 0;
     if (!for_its_clock || !(cover_clock_mark(due) || std::ranges::any_of(route_, troubled))) return false;
   }
+  return true;
+}
+
+// Its route, and each fallback before this one, must have had an excuse within the wait to return.
+bool Excuses::cover_fallback(TrueTime due) const {
+  const Nanos period = tape_.grid().period();
+  const Nanos wait = longest_wait(destination_, tape_, run_) + 2 * period;
+  if (failing_ && *failing_ >= due - wait && *failing_ <= due) return true;
+  TrueTime earliest = due;
+  for (std::size_t rank = 0; rank < run_.fallback; ++rank) {
+    const std::span<const FlowId> flows = rank == 0 ? route_ : destination_.fallbacks[rank - 1];
+    const auto has_excuse = [&](TrueTime then) {
+      FrameSpan lost = run_;
+      lost.fallback = lost.clock_levels = 0;
+      for (std::uint32_t levels = watched_levels(destination_, flows); levels != 0; levels &= levels - 1) {
+        lost.marked_levels = levels & -levels;
+        if (Excuses(hearing_, destination_, tape_, lost, flows).cover(then)) return true;
+      }
+      return false;
+    };
+    TrueTime then = due;
+    while (then >= due - wait && !has_excuse(then)) then -= period;
+    if (then < due - wait) return false;
+    earliest = std::min(earliest, then);
+  }
+  failing_ = earliest;
   return true;
 }
 

@@ -7,7 +7,11 @@ namespace fabric::lab {
 
 class Excuses {
  public:
-  Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape, const FrameSpan& run);
+  Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape, const FrameSpan& run)
+      : Excuses(hearing, destination, tape, run, tape.route(run)) {}
+
+  // As if the run had been of another route.
+  Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape, const FrameSpan& run, std::span<const FlowId> route);
 
   // For the run's frame that was due then.
   bool cover(TrueTime due) const;
@@ -41,6 +45,7 @@ class Excuses {
   std::ptrdiff_t clock_parts_hit(const FaultNote& fault, bool any_router) const;
   bool root_may_have_moved(TrueTime due) const;
   bool is_sound(Plane plane, TrueTime due) const;
+  bool cover_fallback(TrueTime due) const;
   bool cover_clock_mark(TrueTime due) const;
   bool cover_flow(FlowId flow, TrueTime due) const;
   bool plane_fails(FlowId flow, Plane plane, TrueTime due) const;
@@ -57,6 +62,7 @@ class Excuses {
   const FrameSpan& run_;
   std::span<const FlowId> route_;
   bool unprovable_;  // it is marked only for clocks that no measurement could prove
+  mutable std::optional<TrueTime> failing_;  // when a fallback's route was last found to have an excuse
 };
 
 }  // namespace fabric::lab

@@ -170,6 +170,12 @@ Finding Inspector::inspect(Bytes slot, Sighting sighting, std::span<const Bytes>
       inspect_playing(frame, level, label, holder.subspan(offset, label.size));
     }
   }
+  if (header.fallback > destination_.fallbacks.size() ||
+      (header.fallback != 0 && !std::ranges::equal(route_, destination_.fallbacks[header.fallback - 1]))) {
+    frame.blame(Flaw::mislabelled);
+  } else {
+    frame.fallback = header.fallback;
+  }
   judge_timing(frame, sighting);
   return frame;
 }

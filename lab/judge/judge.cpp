@@ -1,3 +1,4 @@
+#include "lab/judge/fallbacks.h"
 #include "lab/judge/judge.h"
 
 #include <algorithm>
@@ -339,6 +340,7 @@ Verdict Judge::finish(TrueTime now) {
   resolve_undos(hearing);
   check_cuts(hearing);
   check_frames(hearing);
+  check_fallbacks(hearing);
   check_salvos(hearing);
   check_refusals(hearing);
   check_withdrawals(hearing);

@@ -407,6 +407,7 @@ void Ledger::record_status(const Exchange& exchange, const json::value& reply, b
     row.status = status == "live"       ? Status::live
                  : status == "degraded" ? Status::degraded
                  : status == "failed"   ? Status::failed
+                 : status == "fallback" ? Status::fallback
                  : status == "stale"    ? Status::stale
                                         : Status::other;
     if (row.status > Status::failed || !destinations) continue;

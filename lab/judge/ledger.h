@@ -123,7 +123,7 @@ struct AsRun {
 
 // One answer to a request for the list of destinations or of nodes.
 struct StatusAnswer {
-  enum class Status : std::uint8_t { unlisted, live, degraded, failed, stale, other };
+  enum class Status : std::uint8_t { unlisted, live, degraded, failed, stale, other, fallback };
 
   struct Row {
     Status status = Status::unlisted;

@@ -57,7 +57,19 @@ void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) 
     return;
   }
   if (!runs_.empty()) pass_over(finding.frame, gap);
+  if (finding.fallback == 0) return append(finding, route);
 
+  // Every take shows on its frame, so the route is that of the last frame, if the judge saw that.
+  std::vector<FlowId> lost(levels_, kUnknownFlow);
+  if (!runs_.empty() && runs_.back().flaw != Flaw::unread) std::ranges::copy(this->route(runs_.back()), lost.begin());
+  Finding hidden = finding;
+  hidden.fallback_marks = std::exchange(hidden.marked_levels, 0);
+  for (std::size_t level = 0; level < levels_; ++level) hidden.marked_levels |= (lost[level] != kNoFlow ? 1U : 0U) << level;
+  if (hidden.flaw == Flaw::none || hidden.flaw > Flaw::marked) hidden.flaw = Flaw::marked;
+  append(hidden, lost);
+}
+
+void Tape::append(const Finding& finding, std::span<const FlowId> route) {
   if (std::exchange(last_offset_, finding.offset) != finding.offset)
     stated_offsets_[finding.frame] = finding.offset;
 
@@ -70,7 +82,7 @@ void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) 
     FrameSpan& last = runs_.back();
     if (last.flaw == finding.flaw && last.mark == finding.mark && last.parts == finding.parts &&
         last.marked_levels == finding.marked_levels && last.clock_levels == finding.clock_levels &&
-        last.end - last.frame < kLongestRun) {
+        last.fallback == finding.fallback && last.fallback_marks == finding.fallback_marks && last.end - last.frame < kLongestRun) {
       ++last.end;
       last.last_due = finding.due;
       last.latest = std::max(last.latest, latest);

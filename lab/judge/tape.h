@@ -55,6 +55,11 @@ struct Finding {
   TrueTime due;
   TrueTime seen;
   Nanos offset{0};  // the link offset that its stated due time implies
+
+  // On a tape, a frame of a fallback is one that its route has lost: it has that route, with all of it
+  // marked. So whatever is asked of marked frames is asked of these.
+  std::uint8_t fallback = 0;         // which, from 1
+  std::uint32_t fallback_marks = 0;  // its own marked levels, to which `mark` and `clock_levels` refer
 };
 
 struct FrameSpan : Finding {
@@ -117,6 +122,7 @@ class Tape {
   void load(const boost::json::value& record);
 
  private:
+  void append(const Finding& finding, std::span<const FlowId> route);
   void pass_over(std::int64_t end, Flaw flaw);
   std::size_t begin_run_at(std::int64_t frame);  // returns its place
 

@@ -67,7 +67,7 @@ json::array list_takes(const Hearing& hearing, DestinationId id) {
 }
 
 json::array list_statuses(const Hearing& hearing, DestinationId id) {
-  constexpr std::array kStatuses{"unlisted", "live", "degraded", "failed", "stale", "other"};
+  constexpr std::array kStatuses{"unlisted", "live", "degraded", "failed", "stale", "other", "fallback"};
   json::array list;
   for (const StatusAnswer& answer : hearing.ledger.destination_answers) {
     list.push_back({{"via", hearing.plant.processes[answer.via].name},

@@ -13,6 +13,7 @@ struct Features {
   bool compresses = false;
   bool arms = false;
   bool moves_offsets = false;
+  bool falls_back = false;
 };
 
 Features features_of(std::uint64_t seed);

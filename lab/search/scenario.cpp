@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "lab/drawn/link_kind.h"
+#include "lab/search/fallbacks.h"
 #include "lab/search/features.h"
 #include "lab/search/mapped_sound.h"
 #include "lab/search/themes.h"
@@ -74,7 +75,7 @@ class Author : Pen {
 
   Scenario write() {
     const std::string name = fmt::format("seed-{}", seed_);
-    const std::string plant = write_plant();
+    const std::string plant = features_.falls_back ? with_fallbacks(write_plant(), seed_) : write_plant();
     if (!theme_.alone) {
       for (int count = roll(4, theme_.write != nullptr ? 8 : 14); count > 0; --count) add_salvo();
     }
@@ -83,6 +84,7 @@ class Author : Pen {
     if (dice.chance(0.1)) add_hand_over();
     if (features_.arms) add_armed_salvos(*this, theme_);
     if (features_.moves_offsets) add_offset_changes(*this, offset_ms_);
+    if (features_.falls_back) add_source_failures(*this);
     const Scenario scenario{name, plant,
                             fmt::format(kDrill, theme_.name, name, seed_, length() / 1ms / 1000.0,
                                         !theme_.alone && !theme_.crowded, theme_.keeps_editions, events)};

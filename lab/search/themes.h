@@ -26,6 +26,7 @@ struct Theme {
 inline constexpr std::uint64_t kFirstHealedSeed = 900'000'000'000;
 // From here on every theme is drawn, and so are the features of features.h.
 inline constexpr std::uint64_t kFirstMappedSeed = 2'000'000'000'000;
+inline constexpr std::uint64_t kFirstFallbackSeed = 2'100'000'000'000;  // and from here on, fallbacks too
 
 std::span<const Theme> themes();
 const Theme& theme_of(std::uint64_t seed);

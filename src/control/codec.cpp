@@ -94,6 +94,19 @@ void append_tags(google::protobuf::RepeatedPtrField<pb::RouteTags>& out, std::si
   encode(tags, *added.mutable_tags());
 }
 
+void encode(const Standin& standin, pb::Standin& out) {
+  append_flows(*out.mutable_flows(), standin.flows);
+  out.set_rank(standin.rank);
+  out.set_cause(static_cast<std::uint32_t>(standin.cause));
+  out.set_level(standin.level);
+  out.set_returning(standin.returning);
+}
+
+Standin decode(const pb::Standin& standin) {
+  return {decode_flows(standin.flows()), static_cast<std::uint8_t>(standin.rank()),
+          decode_enum(standin.cause(), kLastMark), static_cast<std::uint8_t>(standin.level()), standin.returning()};
+}
+
 void encode(const Era& era, pb::Era& out) {
   out.set_lineage(era.lineage);
   out.set_epoch(era.epoch);

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "control/control.pb.h"
+#include "control/observation.h"
 #include "control/timeline.h"
 
 namespace fabric {
@@ -50,6 +51,9 @@ constexpr Enum decode_enum(std::uint32_t wire, Enum last) {
 
 void encode(const Era& era, pb::Era& out);
 Era decode(const pb::Era& era);
+
+void encode(const Standin& standin, pb::Standin& out);
+Standin decode(const pb::Standin& standin);
 
 void encode(const SettingChange& change, pb::SettingChange& out);
 void encode(const Intent& intent, pb::Intent& out);

@@ -9,6 +9,10 @@
 
 namespace fabric {
 
+namespace pb {
+class Report;
+}
+
 // Playout writes a frame once it is complete and its route is settled, but no sooner than this before it is
 // due. So a take is certain of its frame if the entry, or a hint of it, reaches the node by then. A node
 // that stalls writes further ahead.
@@ -71,6 +75,9 @@ class MediaAccess {
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;
 
+  // Adds what is seen and heard in such flows.
+  virtual void report_contents(pb::Report& /*report*/) {}
+
   // Of such a flow that is a foreign stream.
   virtual InputTrouble input_trouble(FlowId /*flow*/) const { return {}; }
 
@@ -81,6 +88,7 @@ class MediaAccess {
 struct RouteChoice {
   const Route* route = nullptr;  // all held; null until the registry has given this destination its route
   bool wait = false;             // ask again: a hinted entry or a take's media may still come
+  std::uint8_t fallback = 0;  // as in an OutputFrame
 };
 
 // The switching logic, as playout uses it. choose() and played() are on the path of every frame.

@@ -94,7 +94,7 @@ Number Matrix::source_on(Number destination, Number level) const {
 Number Matrix::source_at(Number destination, std::size_t place) const {
   const DestinationId id = destinations().id_of(destination);
   if (id == kNone) return kNone;
-  const Flows& active = status_->contents().observations[id]->active;
+  const Flows& active = status_->contents().observations[id]->on_air();
   return place < active.size() && is_flow(active[place])
              ? sources().number_of(plant().flow_sources[active[place]])
              : kNone;

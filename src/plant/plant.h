@@ -11,6 +11,7 @@
 
 #include "base/io/channels.h"
 #include "base/io/edge_address.h"
+#include "base/media/content.h"
 #include "base/time/output_times.h"
 #include "plant/edition.h"
 #include "plant/name_ids.h"
@@ -175,8 +176,17 @@ struct Flow {
   bool operator==(const Flow&) const = default;
 };
 
-// `test` is for the judge to decode; `bars` is for people to watch and hear.
-enum class Signal : std::uint8_t { test, bars };
+// `test` is for the judge to decode; `bars` is for people to watch and hear; `slate` is a silent caption.
+enum class Signal : std::uint8_t { test, bars, slate };
+
+// When a source's pictures or sound raise an alarm.
+struct ContentRule {
+  Nanos after = 5s;
+  std::uint8_t faults = 0b1110;  // a bit for each ContentFault
+
+  bool raises(ContentFault fault) const { return (faults >> static_cast<int>(fault) & 1) != 0; }
+  bool operator==(const ContentRule&) const = default;
+};
 
 struct Source {
   std::string name;
@@ -187,6 +197,7 @@ struct Source {
   std::string sender;  // the registered NMOS senders that feed it: a group, a label, an id or kAnySender
   std::vector<ProcessId> standby;  // routers that it is kept flowing to
   bool removed = false;
+  ContentRule alarms = {};
 
   bool operator==(const Source&) const = default;
 };
@@ -217,6 +228,15 @@ struct Level {
 // The flow on each level of a destination, with any channels that are named of it (channels.h), or kNoFlow.
 using Route = std::vector<FlowId>;
 
+// When a destination takes a fallback, and when it returns.
+struct FallbackRule {
+  Nanos wait = 2s;           // for which a better source must have been well
+  std::uint32_t levels = 0;  // a bit for each whose loss counts; with none, the first that is routed
+  std::uint8_t after = 3;    // frames lost in a row
+
+  bool operator==(const FallbackRule&) const = default;
+};
+
 struct Destination {
   std::string name;
   std::string label;
@@ -234,6 +254,8 @@ struct Destination {
   std::uint32_t unaligned_levels =
       0;  // a bit for each that plays whatever its clock, as far-off commentary may
   std::uint8_t priority = kUsualPriority;  // the lowest are shed first, when a host cannot play them all
+  SharedList<Route> fallbacks = {};  // the best first; black has no flows
+  FallbackRule fallback_rule = {};
 
   static constexpr Nanos kAutoOffset{-1};
   static constexpr std::uint8_t kUsualPriority = 3;

@@ -30,13 +30,26 @@ bool in_share(std::size_t index, double share) {
   return reached(index + 1) > reached(index);
 }
 
+ContentRule read_content_rule(const Fields& entry) {
+  ContentRule rule{.after = entry.duration("alarm_after", 1s, 600s, ContentRule{}.after)};
+  if (!entry.has("alarms") || (entry.is_flag("alarms") && entry.is_on("alarms"))) return rule;
+  rule.faults = 0;
+  for (const std::string& word : entry.is_on("alarms") ? entry.names("alarms") : std::vector<std::string>()) {
+    const auto* fault = std::find(std::begin(kContentWords) + 1, std::end(kContentWords), word);
+    if (fault == std::end(kContentWords))
+      entry.fail("alarms", fmt::format(R"("{}" is not "silent", "black" or "frozen")", word));
+    rule.faults |= 1U << (fault - std::begin(kContentWords));
+  }
+  return rule;
+}
+
 class EndpointReader {
  public:
   EndpointReader(const Attachments& attached, Plant& plant) : attached_(attached), plant_(plant) {}
 
   void add_destinations(const Fields& entry) {
     allow_with_levels(entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route",
-                              "tolerance", "priority"});
+                              "tolerance", "priority", "fallback", "fallback_after", "fallback_return", "fallback_on"});
     std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels = read_levels(
@@ -91,7 +104,7 @@ class EndpointReader {
   void add_sources(const Fields& entry) {
     allow_with_levels(
         entry, {"each", "name", "label", "node", "rate", "signal", "lag", "input_buffer", "split_audio",
-                "spare", "sender", "standby", "locked_within", "sync_by_arrival"});
+                "spare", "sender", "standby", "locked_within", "sync_by_arrival", "alarms", "alarm_after"});
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels =
@@ -105,7 +118,8 @@ class EndpointReader {
     const double split = entry.number("split_audio", 0, 1, 0);
     if (split > 0 && nodes.size() < 2) entry.fail("split_audio", "it needs two or more nodes in `node`");
     const std::string label = entry.text("label", "");
-    const Signal signal = entry.choice("signal", {"test", "bars"}) == 0 ? Signal::test : Signal::bars;
+    const auto signal = static_cast<Signal>(entry.choice("signal", {"test", "bars", "slate"}));
+    const ContentRule alarms = read_content_rule(entry);
     if (entry.has("sender")) check_sender(entry, nodes);
     std::vector<ProcessId> standby;
     if (entry.has("standby")) standby = read_process_ids(entry, "standby", plant_, Role::router);
@@ -117,7 +131,7 @@ class EndpointReader {
       add_name(entry, names[i], plant_.source_ids);
       const std::size_t host = host_index(i, names.size(), nodes.size());
       plant_.sources.push_back(
-          {names[i], label.empty() ? names[i] : label, nodes[host], signal, {}, sender, standby});
+          {names[i], label.empty() ? names[i] : label, nodes[host], signal, {}, sender, standby, false, alarms});
       plant_.sources.back().flows.reserve(levels.size());
       for (std::size_t l = 0; l < levels.size(); ++l) {
         const bool moved = levels[l].format.essence == Essence::audio && in_share(i, split);

@@ -1,10 +1,11 @@
-// First routes: named ones, and ones drawn by popularity.
+// First routes, named or drawn by popularity, and fallbacks.
 #include <fmt/format.h>
 
 #include <cmath>
 
 #include "plant/channel_map.h"
 #include "plant/describe.h"
+#include "plant/fallbacks.h"
 #include "plant/sections.h"
 #include "plant/seeded.h"
 
@@ -20,8 +21,8 @@ Ids read_ids(const Fields& fields, std::string_view key, std::string_view kind, 
 }
 
 // Routes each level that the source has, or only the level named.
-void route(const Fields& fields, std::string_view key, SourceId source, Destination& destination,
-           const Plant& plant, std::string_view only = {}, std::optional<ChannelRange> channels = {}) {
+void route(const Fields& fields, std::string_view key, SourceId source, const Destination& destination,
+           Route& flows, const Plant& plant, std::string_view only = {}, std::optional<ChannelRange> channels = {}) {
   bool routed = false;
   for (std::size_t i = 0; i < destination.levels.size(); ++i) {
     const Level& level = destination.levels[i];
@@ -33,7 +34,7 @@ void route(const Fields& fields, std::string_view key, SourceId source, Destinat
                                    describe(plant.flows[flow].format), destination.name,
                                    describe(level.format), describe_misfit(plant, flow, level)));
     }
-    destination.first_route[i] = flow;
+    flows[i] = flow;
     routed = true;
   }
   if (!routed) {
@@ -54,7 +55,7 @@ void read_named_routes(const Fields& entry, std::span<Destination> destinations,
     }
     for (std::size_t i = 0; i < destinations.size(); ++i) {
       const auto& [source, channels] = sources[i % sources.size()];
-      route(fields, key, source, destinations[i], plant, only, channels);
+      route(fields, key, source, destinations[i], destinations[i].first_route, plant, only, channels);
     }
   };
   if (!entry.is_table("route")) return deal(entry, "route", {});
@@ -64,6 +65,49 @@ void read_named_routes(const Fields& entry, std::span<Destination> destinations,
   levels.allow_only(keys);
   deal(levels, "source", {});
   for (const std::string_view level : kLevelNames) deal(levels, level, level);
+}
+
+FallbackRule read_fallback_rule(const Fields& entry, const Destination& destination) {
+  constexpr std::uint32_t kMostLostFrames = 25;  // so that twice as many fit in a changeover's record
+  FallbackRule rule;
+  rule.wait = entry.duration("fallback_return", 500ms, 3600s, rule.wait);
+  rule.after = entry.integer("fallback_after", 1, kMostLostFrames, rule.after);
+  if (!entry.has("fallback_on")) return rule;
+  for (const std::string& name : entry.names("fallback_on")) {
+    const auto level = std::ranges::find(destination.levels, name, &Level::name);
+    if (level == destination.levels.end())
+      entry.fail("fallback_on", fmt::format(R"("{}" has no level "{}")", destination.name, name));
+    rule.levels |= 1U << (level - destination.levels.begin());
+  }
+  return rule;
+}
+
+// An entry's destinations have the same levels, and so share one list.
+void read_fallbacks(const Fields& entry, std::span<Destination> destinations, const Plant& plant) {
+  const std::vector<std::string> names = entry.names("fallback");
+  if (names.size() > kMaxFallbacks)
+    entry.fail("fallback", fmt::format("a destination has {} fallbacks at most", kMaxFallbacks));
+  if (destinations.empty()) return;
+  const Destination& model = destinations.front();
+  std::vector<Route> routes;
+  for (const std::string& name : names) {
+    if (std::ranges::count(names, name) > 1) entry.fail("fallback", fmt::format("it names \"{}\" twice", name));
+    Route& flows = routes.emplace_back(model.levels.size(), kNoFlow);
+    if (name == kBlackFallback && !plant.source_ids.contains(name)) {
+      if (name != names.back()) entry.fail("fallback", "\"black\" never fails, so it must come last");
+      continue;
+    }
+    route(entry, "fallback", entry.id_of("fallback", "source", name, plant.source_ids), model, flows, plant);
+    // It may be lent to any stream, and nobody would have chosen what then went on air.
+    if (std::ranges::any_of(flows, [&](FlowId flow) { return flow != kNoFlow && plant.flows[flow].spare; }))
+      entry.fail("fallback", fmt::format("\"{}\" has no stream of its own; give it an `input`", name));
+  }
+  const SharedList fallbacks(std::move(routes));
+  const FallbackRule rule = read_fallback_rule(entry, model);
+  for (Destination& destination : destinations) {
+    destination.fallbacks = fallbacks;
+    destination.fallback_rule = rule;
+  }
 }
 
 struct Audience {
@@ -108,8 +152,8 @@ void draw_routes(const std::vector<Fields>& entries, std::uint64_t seed, Plant& 
       // Audiences trade their first draws in a circle, which leaves each source's count as it was.
       const std::size_t away = i < crossing && audiences.size() > 1 ? 1 + i % (audiences.size() - 1) : 0;
       const Ids& sources = audiences[(a + away) % audiences.size()].sources;
-      route(entries[a], "sources", sources[i % sources.size()], plant.destinations.edit()[destinations[i]],
-            plant);
+      Destination& destination = plant.destinations.edit()[destinations[i]];
+      route(entries[a], "sources", sources[i % sources.size()], destination, destination.first_route, plant);
     }
   }
 }
@@ -122,6 +166,7 @@ void read_first_routes(const Fields& root, std::span<const std::size_t> counts, 
   std::span<Destination> left = plant.destinations.edit();
   for (auto count = counts.begin(); const Fields& entry : root.entries("destination", "destination")) {
     if (entry.has("route")) read_named_routes(entry, left.first(*count), plant);
+    if (entry.is_on("fallback")) read_fallbacks(entry, left.first(*count), plant);
     left = left.subspan(*count++);
   }
 }

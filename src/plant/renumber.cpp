@@ -50,6 +50,10 @@ void translate_references(Plant& plant, const Numbering& ids) {
   for (Destination& destination : stay ? std::span<Destination>() : plant.destinations.edit_stored()) {
     translate(destination.node, ids.processes);
     translate(destination.first_route, ids.flows);
+    if (destination.fallbacks.empty()) continue;
+    std::vector<Route> fallbacks(destination.fallbacks.begin(), destination.fallbacks.end());
+    for (Route& fallback : fallbacks) translate(fallback, ids.flows);
+    destination.fallbacks = SharedList(std::move(fallbacks));
   }
   translate(plant.flow_sources, ids.sources);
   translate(plant.replicas, ids.processes);

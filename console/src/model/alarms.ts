@@ -36,6 +36,7 @@ export function outputAlarms(plant: Plant, rows: readonly Row[], others: readonl
   rows.forEach((row, id) => {
     const destination = at(plant.destinations, id);
     if (row.status === "marked") alarms.raise("fault", `Marked: ${row.reason}`, destination.name);
+    if (row.status === "fallback") alarms.raise("fault", `On a fallback: ${row.reason}`, destination.name);
     if (row.status === "stale") alarms.raise("fault", `Stale: ${row.reason}`, destination.name);
     if (row.status === "degraded")
       alarms.raise(
@@ -60,6 +61,11 @@ export function outputAlarms(plant: Plant, rows: readonly Row[], others: readonl
 
 export function overbookingAlarms(links: string[] = []): Alarm[] {
   return links.length > 0 ? [{ severity: "fault", title: "Link overbooked", subjects: links }] : [];
+}
+
+export function contentAlarms(bySource: Partial<Record<number, string>> = {}): Alarm[] {
+  const subjects = Object.values(bySource).flatMap((alarm) => alarm ?? []);
+  return subjects.length > 0 ? [{ severity: "fault", title: "Silence, black or freeze", subjects }] : [];
 }
 
 export function networkAlarms(plant: Plant, network: Network): Alarm[] {

@@ -10,6 +10,7 @@ export const STATUSES = [
   "pending",
   "degraded",
   "failed",
+  "fallback",
   "marked",
   "stale",
   "idle",
@@ -53,6 +54,8 @@ export interface StateReply {
   lost_frames?: Partial<Record<number, number>>; // by destination
   tally?: Partial<Record<number, "red" | "green" | "amber">>; // by source
   tally_remembered?: Partial<Record<number, true>>; // from before every replica restarted
+  peaks?: Partial<Record<number, number>>; // by source: of its loudest channel, in dBFS
+  content_alarms?: Partial<Record<number, string>>; // likewise: silence, black or a frozen picture
   overbooked?: string[]; // an alarm for each such link
   third_parties: ThirdParty[];
   texts: string[];

@@ -20,10 +20,10 @@ struct Listing {
 
 const Listing kDestinations{
     "destinations",
-    {"name", "status", "wanted", "active", "alignment", "within_us", "protection", "loss_spells", "offset",
-     "needs", "lost_frames", "lock", "reason", "alarm", "overbooked"},
+    {"name", "status", "wanted", "active", "fallbacks", "alignment", "within_us", "protection", "loss_spells", "offset",
+     "needs", "lost_frames", "lock", "reason", "alarm", "overbooked", "content_alarm"},
     {"live", "idle"}};
-const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};
+const Listing kSources{"sources", {"name", "status", "node", "site", "peaks_dbfs", "content_alarm"}, {"present"}};
 const Listing kNodes{
     "nodes", {"name", "status", "role", "site", "version", "leader", "drain", "strain", "reason"}, {"alive"}};
 
@@ -43,7 +43,20 @@ const Listing kGateways{"gateways",
                          "malformed", "reason"},
                         {"live"}};
 
+// With commas, and every level's after the last's.
+std::string listed(const json::value& items) {
+  Cells parts;
+  if (items.is_object()) {
+    for (const auto& level : items.get_object()) parts.push_back(listed(level.value()));
+    return fmt::to_string(fmt::join(parts, " "));
+  }
+  for (const json::value& item : items.as_array())
+    parts.push_back(item.is_string() ? std::string(item.get_string()) : std::to_string(item.as_int64()));
+  return fmt::to_string(fmt::join(parts, ","));
+}
+
 std::string cell_of(const json::value& row, const std::string& column) {
+  if ((column == "fallbacks" || column == "peaks_dbfs") && row.as_object().contains(column)) return listed(row.at(column));
   if (column == "offset") return describe_offset(row);
   if (column == "loss_spells" && row.as_object().contains(column))
     return fmt::format("red={},blue={}", text_of(row.at(column), "red"), text_of(row.at(column), "blue"));
@@ -99,7 +112,7 @@ struct Status {
         ->excludes(other)
         ->excludes("--nodes");
     app.add_flag("--check", check,
-                 "Exit 8 unless something is listed, and all of it is live, idle, present or alive");
+                 "Exit 8 unless something is listed, and all of it is live, idle, present or alive, with no silence, black or freeze");
     declare_options(app, client);
   }
 
@@ -121,7 +134,7 @@ struct Status {
     if (lacking) std::cerr << "fabric: nothing matches \"" << printable_line(*lacking) << "\"\n";
     const bool healthy =
         confirmed && !lacking && !rows.empty() && std::ranges::all_of(rows, [&](const json::value& row) {
-          return std::ranges::count(listing.healthy, text_of(row, "status")) > 0;
+          return std::ranges::count(listing.healthy, text_of(row, "status")) > 0 && !row.as_object().contains("content_alarm");
         });
     return check && !healthy ? Exit::unhealthy : Exit::ok;
   }

@@ -156,6 +156,18 @@ InputTrouble NodeRole::input_trouble(FlowId flow) const {
   return edges_.inputs().trouble(clock().plant_time(now_), flow);
 }
 
+void NodeRole::report_contents(pb::Report& report) {
+  const PlantTime now = clock().plant_time(now_);
+  for (const auto& [flow, watch] : capture_.contents()) {
+    std::string levels = watch.levels(now);
+    if (watch.fault(now) == ContentFault::none && levels.empty()) continue;
+    pb::Content& content = *report.add_contents();
+    content.set_flow(flow);
+    content.set_fault(static_cast<std::uint32_t>(watch.fault(now)));
+    content.set_levels(std::move(levels));
+  }
+}
+
 bool NodeRole::input_unprotected(FlowId flow) const {
   return capture_.input(flow).unprotected(clock().plant_time(now_));
 }

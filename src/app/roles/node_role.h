@@ -88,6 +88,7 @@ class NodeRole final : public Station, private MediaAccess {
   Nanos write_ahead() const override { return playout_.write_ahead().promised(); }
   bool input_unprotected(FlowId flow) const override;
   InputTrouble input_trouble(FlowId flow) const override;
+  void report_contents(pb::Report& report) override;
   bool capturing(FlowId flow) const override { return capture_.capturing(flow); }
 
   const Plant* plant_;

@@ -51,7 +51,8 @@ struct SlotHeader {
   std::int64_t frame;      // from the epoch, at the destination's rate
   std::int64_t due_ns;     // plant time
   std::uint8_t alignment;  // Alignment
-  std::uint8_t reserved[3];
+  std::uint8_t fallback;   // as in an OutputFrame
+  std::uint8_t reserved[2];
   std::uint32_t within_ns;  // if it is `bounded`
 };
 

@@ -16,12 +16,26 @@ Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Med
       contacts_(plant, self, io.random(), timing::kReportPeriod, now),
       activations_(channel_, contacts_, io.random() / 2) {
   set_destinations();
+  follow_fallbacks();
 }
 
 void Agent::follow_offsets() {
   for (Crosspoint& crosspoint : crosspoints_) {
     const Destination& spec = plant_->destinations[crosspoint.id()];
     if (!spec.removed) crosspoint.follow_offset(spec, plant_->edition.made);
+  }
+  follow_fallbacks();
+}
+
+void Agent::follow_fallbacks() {
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    const DestinationId id = crosspoints_[slot].id();
+    const Destination& spec = plant_->destinations[id];
+    lines_[slot].has_changeover = !spec.fallbacks.empty();
+    lines_[slot].on_fallback = false;
+    if (spec.fallbacks.empty()) continue;
+    Changeover& changeover = changeovers_.try_emplace(id, id, spec, media_).first->second;
+    if (lines_[slot].route != nullptr) changeover.join();
   }
 }
 
@@ -34,6 +48,8 @@ void Agent::take_edition(LocalTime now, const Plant& plant) {
     needing_new_frame_ -= lines_[slot].needs_new_frame ? 1 : 0;
     awaiting_vouching_ -= lines_[slot].awaits_vouching ? 1 : 0;
   }
+  for (auto& [id, changeover] : changeovers_) changeover.follow(plant.destinations[id]);
+  std::erase_if(changeovers_, [&](const auto& each) { return plant.destinations[each.first].fallbacks.empty(); });
   phases_.forget_flows();
   arrivals_.forget_flows();
   armed_.forget();
@@ -70,10 +86,16 @@ void Agent::set_destinations() {
 
 RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool last_chance) {
   const std::uint32_t slot = slots_[destination];
-  if (frame < lines_[slot].attention) [[likely]] {
-    return {lines_[slot].route};
+  Line& line = lines_[slot];
+  if (frame < line.attention && !line.has_changeover) [[likely]] {
+    return {line.route};
   }
-  return crosspoints_[slot].choose(frame, last_chance);
+  RouteChoice choice =
+      frame < line.attention ? RouteChoice{line.route} : crosspoints_[slot].choose(frame, last_chance);
+  if (line.has_changeover)
+    choice = changeovers_.at(destination).choose(crosspoints_[slot], choice, frame, last_chance);
+  line.on_fallback = choice.fallback != 0;
+  return choice;
 }
 
 bool Agent::awaits_take(DestinationId destination, FrameNumber frame) {
@@ -100,7 +122,10 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
     line.marked_level = level;
   }
   const bool late = frame.due < late_before_;
-  if (late || line.mark != Mark::none || frame.frame != line.last_frame + 1) [[unlikely]] {
+  if (line.has_changeover) [[unlikely]] {
+    changeovers_.at(frame.destination).played(frame);
+  }
+  if (late || line.mark != Mark::none || frame.frame != line.last_frame + 1 || frame.fallback != 0) [[unlikely]] {
     note_losses(line, frame, late);
   }
   line.last_frame = frame.frame;
@@ -260,6 +285,7 @@ void Agent::refresh(std::size_t slot) {
   Line& line = lines_[slot];
   crosspoint.adjust_holds();
   line.route = crosspoint.active();
+  if (line.has_changeover && line.route != nullptr) changeovers_.at(crosspoint.id()).join();
   line.attention = crosspoint.attention();
   follow_vouching(slot);
   if (watcher_ != nullptr) watcher_->on_takes(crosspoint.id());

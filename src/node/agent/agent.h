@@ -11,6 +11,7 @@
 #include "node/agent/armed_salvos.h"
 #include "node/agent/arrivals.h"
 #include "node/agent/blemishes.h"
+#include "node/agent/changeover.h"
 #include "node/agent/crosspoint.h"
 #include "node/agent/headings.h"
 #include "node/agent/lost_frames.h"
@@ -60,7 +61,8 @@ class Agent final : public Switcher {
 
   RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) override;
   StreamTag stream_named(DestinationId destination, FrameNumber frame, std::size_t level) const override {
-    return crosspoint(destination).stream_named(frame, level);
+    return lines_[slots_[destination]].on_fallback ? kUntagged
+                                                   : crosspoint(destination).stream_named(frame, level);
   }
   bool awaits_take(DestinationId destination, FrameNumber frame) override;
   bool lacks_media(DestinationId destination, FrameNumber frame) override;
@@ -117,6 +119,8 @@ class Agent final : public Switcher {
     bool needs_new_frame = false;
     bool has_played = false;  // a frame with no mark
     bool awaits_vouching = false;
+    bool has_changeover : 1 = false;
+    bool on_fallback : 1 = false;  // as last chosen
     bool put_off = false;         // it is to be refreshed
     std::uint16_t within_us = 0;  // if it is `bounded`
   };
@@ -130,6 +134,7 @@ class Agent final : public Switcher {
   };
 
   void set_destinations();
+  void follow_fallbacks();
   bool is_mine(DestinationId destination) const;
   bool is_sound(DestinationId destination, const Flows& flows) const;
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
@@ -187,6 +192,7 @@ class Agent final : public Switcher {
   OpenSalvos open_{plant_, media_, channel_, std::bind_front(&Agent::crosspoint, this)};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
+  std::unordered_map<DestinationId, Changeover> changeovers_;  // of those with fallbacks
   std::vector<Reported> reported_;
   std::vector<std::uint32_t> to_refresh_;
   std::size_t needing_new_frame_ = 0;

@@ -126,6 +126,7 @@ void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision sett
     const Line& line = lines_[slot];
     pb::OutputHandOver& output = *out.add_outputs();
     crosspoints_[slot].write_hand_over(output);
+    if (line.has_changeover) changeovers_.at(crosspoints_[slot].id()).write_hand_over(output);
     output.set_next_frame(media_.next_frame(crosspoints_[slot].id()).value);
     output.set_last_frame(line.last_frame.value);
     output.set_mark(static_cast<std::uint32_t>(line.mark));
@@ -162,8 +163,11 @@ bool Agent::lacks_settings_of(const pb::HandOverState& old) const {
 
 std::optional<DestinationId> Agent::plays_worse_than(const pb::HandOverState& old) const {
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
-    if (lines_[slot].mark != Mark::none && old.outputs(static_cast<int>(slot)).mark() == 0)
-      return crosspoints_[slot].id();
+    const pb::OutputHandOver& output = old.outputs(static_cast<int>(slot));
+    const DestinationId id = crosspoints_[slot].id();
+    const bool falls_further =
+        lines_[slot].has_changeover && changeovers_.at(id).standin().rank > output.standin().rank();
+    if ((lines_[slot].mark != Mark::none || falls_further) && output.mark() == 0) return id;
   }
   return std::nullopt;
 }
@@ -189,6 +193,7 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
     crosspoints_[slot].inherit(output);
     open_.note({}, crosspoints_[slot], 0, {});
     Line& line = lines_[slot];
+    if (line.has_changeover) changeovers_.at(crosspoints_[slot].id()).inherit(output);
     line.last_frame = {output.last_frame()};
     line.mark = static_cast<Mark>(output.mark());
     line.marked_level = output.marked_level();

@@ -17,7 +17,7 @@ bool is_degraded_alike(const Observation& was, const Observation& is) {
   const bool is_aligned_alike =
       (was.alignment == is.alignment && is.within_us <= was.within_us) || was.alignment == Alignment::none;
   return is_aligned_alike && was.unsent == is.unsent && was.carriers == is.carriers && is_degraded(was) &&
-         is_degraded(is) && was.active == is.active && is.protection >= was.protection &&
+         is_degraded(is) && was.active == is.active && was.standin == is.standin && is.protection >= was.protection &&
          is.losses.frames < 2 * was.losses.frames;
 }
 
@@ -82,6 +82,10 @@ void Agent::report_gateways(std::vector<pb::GatewayReport> reports) {
 void Agent::count_destinations(const EachCounterSink& sink) const {
   for (std::size_t slot = 0; slot < reported_.size(); ++slot)
     sink("frames_lost", crosspoints_[slot].id(), reported_[slot].frames_lost);
+  for (const auto& [id, changeover] : changeovers_) {
+    sink("fallbacks_taken", id, changeover.times_taken());
+    sink("frames_on_fallback", id, changeover.frames_played());
+  }
 }
 
 // The part of a report that is the same for every replica.
@@ -149,6 +153,7 @@ pb::Report Agent::survey(LocalTime now) {
       (*report.mutable_input_troubles())[flow] = trouble;
     if (media_.input_unprotected(flow)) report.add_unprotected_flows(flow);
   }
+  media_.report_contents(report);
   return report;
 }
 
@@ -156,13 +161,20 @@ pb::Report Agent::survey(LocalTime now) {
 void Agent::note_losses(const Line& line, const OutputFrame& frame, bool late) {
   const bool skipped = line.last_frame != FrameNumber{} && frame.frame > line.last_frame + 1;
   if (skipped) blemishes_.note_skipped(frame, line.last_frame + 1);
-  if (line.mark != Mark::none) blemishes_.note(frame, line.mark, line.marked_level);
+  if (frame.fallback != 0 && line.mark == Mark::none) {
+    blemishes_.note_covered(frame, *line.route, changeovers_.at(frame.destination).standin());
+  } else if (line.mark != Mark::none) {
+    blemishes_.note(frame, line.mark, line.marked_level);
+  }
   if (!line.has_played) return;
   reported_[slots_[frame.destination]].frames_lost +=
       (skipped ? frame.frame - line.last_frame - 1 : 0) + (late || line.mark != Mark::none ? 1 : 0);
   if (skipped) lost_frames_.note(frame.destination, line.last_frame + 1, frame.frame, Mark::none, 0);
   if (line.mark != Mark::none) {
     lost_frames_.note(frame.destination, frame.frame, frame.frame + 1, line.mark, line.marked_level);
+  } else if (frame.fallback != 0) {  // so that one which keeps falling back is not live in between
+    const Standin& standin = changeovers_.at(frame.destination).standin();
+    lost_frames_.note(frame.destination, frame.frame, frame.frame + 1, standin.cause, standin.level);
   } else if (late) {
     lost_frames_.note_late(frame.destination, frame.frame);
   }
@@ -199,6 +211,8 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
                    .losses = lost_frames_.review(destination, plant_->destinations[destination].rate,
                                                  line.last_frame, media_.own_strain() == Strain::swamped),
                    .within_us = line.within_us};
+  if (line.has_changeover && changeovers_.at(destination).standin().rank != 0)
+    seen.standin = changeovers_.at(destination).standin();
   // A clock that has gone back holds up the output, and makes its last frame look new.
   const Nanos oldest = timing::frame_age(plant_->destinations[destination].rate);
   if (due_at(plant_->destinations[destination], line.last_frame) < now - oldest ||
@@ -210,7 +224,7 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
   if (seen.mark == Mark::shed)
     return {.active = std::move(seen.active), .mark = seen.mark, .marked_level = seen.marked_level};
   std::optional<Protection> weakest;
-  for (FlowId flow : seen.active) {
+  for (FlowId flow : seen.on_air()) {
     if (!is_flow(flow)) continue;
     weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, whole_flow(flow)));
     for (const Plane plane : kPlanes) {
@@ -225,7 +239,7 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
   };
   const bool unproven = is_for_clocks(line.mark) || is_for_clocks(seen.losses.mark);
   if (weakest == Protection::both &&
-      (unproven || media_.has_unfit_plane(destination, {seen.active.data(), seen.active.size()})))
+      (unproven || media_.has_unfit_plane(destination, {seen.on_air().data(), seen.on_air().size()})))
     weakest = Protection::single;
   const Protection sent = media_.legs_sent(destination);
   seen.protection = std::min(weakest.value_or(Protection::none), sent);
@@ -236,7 +250,7 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
   // A plane is charged only with a packet that came some other way. But if all that come together do not make
   // the frames, no plane would alone.
   if (is_lack_of_media(line.mark) ||
-      (seen.losses.frames > 0 &&
+      (seen.losses.frames > 0 && seen.standin.rank == 0 &&
        lost_frames_.lacks_media(destination, plant_->destinations[destination].rate, line.last_frame)))
     seen.protection = Protection::none;
   return seen;
@@ -267,6 +281,7 @@ void Agent::add_observations(std::uint64_t since, pb::Report& report) const {
     pb::Observation& out = *report.add_observations();
     out.set_destination(crosspoints_[slot].id());
     append_flows(*out.mutable_active(), seen.active);
+    if (seen.standin.rank != 0) encode(seen.standin, *out.mutable_standin());
     out.set_mark(static_cast<std::uint32_t>(seen.mark));
     out.set_marked_level(seen.marked_level);
     out.set_alignment(static_cast<std::uint32_t>(seen.alignment));

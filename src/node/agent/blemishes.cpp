@@ -4,6 +4,7 @@
 #include "control/codec.h"
 #include "control/source_name.h"
 #include "control/timing.h"
+#include "plant/fallbacks.h"
 
 namespace fabric {
 namespace {
@@ -53,7 +54,18 @@ bool Blemishes::has_no_time() const {
 }
 
 void Blemishes::note(const OutputFrame& frame, Mark mark, std::uint8_t level) {
-  add(frame.destination, route_of(frame), frame.frame, frame.frame, mark, level);
+  add(frame.destination, route_of(frame), frame.frame, frame.frame, mark, level, fallback_of(frame));
+}
+
+// The route has lost these frames too, though the output has not.
+void Blemishes::note_covered(const OutputFrame& frame, const Route& route, const Standin& standin) {
+  add(frame.destination, Flows(route.begin(), route.end()), frame.frame, frame.frame, standin.cause,
+      standin.level, fallback_of(frame), true);
+}
+
+std::string_view Blemishes::fallback_of(const OutputFrame& frame) const {
+  if (frame.fallback == 0) return {};
+  return fallback_name(*plant_, plant_->destinations[frame.destination].fallbacks[frame.fallback - 1]);
 }
 
 void Blemishes::note_skipped(const OutputFrame& next, FrameNumber first) {
@@ -96,7 +108,7 @@ void Blemishes::note_stop(DestinationId destination, const Flows& route, FrameNu
 
 // A run is of the first level that is marked, so the loss of an earlier one begins another.
 void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber first, FrameNumber last,
-                    Mark mark, std::uint8_t level) {
+                    Mark mark, std::uint8_t level, std::string_view fallback, bool covered) {
   const Destination& spec = plant_->destinations[destination];
   Record& record = records_[destination];
   LostRun& run = record.run;
@@ -106,7 +118,9 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
                .first_offset = spec.times().offset_of(first),
                .mark = mark,
                .level = level,
-               .route = route};
+               .route = route,
+.fallback = std::string(fallback),
+.covered = covered};
     grown.last = last;
     grown.end_offset = spec.times().offset_of(last + 1);
     grown.frames += last - first + 1;
@@ -114,10 +128,10 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
   // To shed an output is a decision, which the log must show though frames were being lost already.
   const bool is_alike = (run.mark == Mark::none) == (mark == Mark::none) &&
                         (run.mark == Mark::shed) == (mark == Mark::shed) && level >= run.level &&
-                        run.route == route;
+                        run.route == route && run.fallback == fallback && run.covered == covered;
   const bool goes_on =
       run.frames > 0 && is_alike &&
-      (first == run.last + 1 || abs(due_at(spec, first - 1) - due_at(spec, run.last)) < kGap);
+      (first == run.last + 1 || (!covered && abs(due_at(spec, first - 1) - due_at(spec, run.last)) < kGap));
   if (!goes_on) end_run(destination, record, first > run.last + 1);
   // A summary that speaks of the sound must not stand for a loss of the picture.
   if (!record.held_back.empty() && level < record.held_back.front().level) release(destination, record);
@@ -183,6 +197,8 @@ pb::Blemish Blemishes::encoded(DestinationId destination, LostRun run) const {
   out.set_cleared(run.cleared);
   append_flows(*out.mutable_active(), run.route);
   out.set_source(std::move(run.source));
+  out.set_fallback(std::move(run.fallback));
+  out.set_covered(run.covered);
   return out;
 }
 
@@ -195,7 +211,9 @@ Blemishes::LostRun Blemishes::decoded(const pb::Blemish& run) {
           .mark = decode_enum(run.mark(), kLastMark),
           .level = static_cast<std::uint8_t>(run.marked_level()),
           .route = decode_flows(run.active()),
-          .source = run.source()};
+          .source = run.source(),
+.fallback = run.fallback(),
+.covered = run.covered()};
 }
 
 void Blemishes::survey(PlantTime now, std::uint64_t number,

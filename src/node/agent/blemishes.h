@@ -29,6 +29,7 @@ class Blemishes {
   void set_strain(Strain strain) { strain_ = strain; }
 
   void note(const OutputFrame& frame, Mark mark, std::uint8_t level);
+  void note_covered(const OutputFrame& frame, const Route& route, const Standin& standin);
   void note_skipped(const OutputFrame& next, FrameNumber first);
   void note_start(const OutputFrame& frame);
 
@@ -60,6 +61,8 @@ class Blemishes {
     bool cleared = false;
     Flows route;
     std::string source;  // named only when an edition comes, which may remove it
+    std::string fallback;
+    bool covered = false;
   };
 
   // One output's, while it has runs that are not in the journal.
@@ -84,7 +87,8 @@ class Blemishes {
 
   bool has_no_time() const;
   void add(DestinationId destination, const Flows& route, FrameNumber first, FrameNumber last, Mark mark,
-           std::uint8_t level);
+           std::uint8_t level, std::string_view fallback = {}, bool covered = false);
+  std::string_view fallback_of(const OutputFrame& frame) const;
   void end_run(DestinationId destination, Record& record, bool cleared);
   void release(DestinationId destination, Record& record);
   void survey(PlantTime now, DestinationId destination, FrameNumber written, Record& record);

@@ -53,6 +53,12 @@ void Capture::take_edition(const Plant& plant, ProcessId self, const InputOf& in
     sender.foreign_bound = plant.flows[flow].locked_within.value_or(0ns);
     if (format.essence != Essence::audio) shutter_.add_rate(format.rate);
   }
+  std::erase_if(contents_, [&](const auto& each) { return plant.flows[each.first].removed; });
+  for (Sender& sender : senders_) {
+    if (!ContentWatch::suits(plant, sender.flow)) continue;
+    sender.content = &contents_.try_emplace(sender.flow, plant.flows[sender.flow].format, ContentRule{}).first->second;
+    sender.content->set_rule(plant.source_of(sender.flow).alarms);
+  }
 }
 
 // What was sent from far ahead could be held up on its way, and play when its time came.
@@ -154,7 +160,7 @@ Run Capture::capture_run(LocalTime now, Sender& sender, std::size_t most) {
   if (packing.format().essence == Essence::video) {
     if (sender.picture_frame != unit) {
       sender.input->lends_pictures() ? borrow(sender, unit) : take(aim(sender, unit));
-      show_to_tap(sender);
+      show_picture(sender);
     }
     const std::size_t part = sender.next.value - unit * packing.packets_per_unit();
     run.count = std::min<std::size_t>(most, packing.packets_per_unit() - part);
@@ -216,10 +222,11 @@ void Capture::take(const Shot& shot) {
   std::fill(content.data() + size, shot.room + packing.packets_per_unit() * packing.packet_bytes(size), 0);
 }
 
-void Capture::show_to_tap(const Sender& sender) {
-  if (sender.picture == nullptr || sender.tap == nullptr) return;
-  sender.tap->take_picture(FrameNumber{sender.picture_frame},
-                           {sender.picture + sender.cadence.packing().length_bytes(), sender.picture_bytes});
+void Capture::show_picture(const Sender& sender) const {
+  if (sender.picture == nullptr) return;
+  const Bytes picture(sender.picture + sender.cadence.packing().length_bytes(), sender.picture_bytes);
+  if (sender.tap != nullptr) sender.tap->take_picture(FrameNumber{sender.picture_frame}, picture);
+  if (sender.content != nullptr) sender.content->see(polled_, picture);
 }
 
 // After a stall, a sender may need several in turn.
@@ -229,7 +236,7 @@ void Capture::take_big_pictures(LocalTime now, const ClockStamp& stamp) {
     share_out(
         io_, shots, [](const Shot& shot) { return shot.sender->cadence.packing().unit_bytes(); }, take);
     for (const Shot& shot : shots) {
-      show_to_tap(*shot.sender);
+      show_picture(*shot.sender);
       send_due(now, *shot.sender, stamp);
     }
   }
@@ -247,6 +254,7 @@ void Capture::send(Sender& sender, const Run& run) {
   }
   feeds_.receive_local(sender.flow, run);
   packets_sent_ += run.count;
+  if (sender.content != nullptr && packing.format().essence == Essence::audio) sender.content->hear(polled_, run.bytes());
 
   if (sender.tap == nullptr || packing.format().essence == Essence::video) return;
   for (std::size_t i = 0; i < run.count; ++i) {

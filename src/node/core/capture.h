@@ -3,12 +3,14 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "base/media/input.h"
 #include "base/media/tap.h"
 #include "clock/clock.h"
 #include "mesh/forwarder.h"
 #include "node/core/cadence.h"
+#include "node/core/content_watch.h"
 #include "node/core/send_buffers.h"
 #include "node/core/shutter.h"
 
@@ -35,6 +37,7 @@ class Capture {
   PlantTime vouched(FlowId flow) const { return senders_[index_of(flow)].vouched; }
 
   bool capturing(FlowId flow) const;
+  const std::map<FlowId, ContentWatch>& contents() const { return contents_; }
   void set_present(FlowId flow, bool present);
 
   // Sound is captured, so that its sources can be taken, but none is sent.
@@ -81,6 +84,7 @@ class Capture {
     PlantTime vouched;
     Nanos foreign_bound{0};
     Tap* tap = nullptr;
+    ContentWatch* content = nullptr;
 
     // Video only.
     BufferHold picture_hold;
@@ -105,7 +109,7 @@ class Capture {
   Shot aim(Sender& sender, std::int64_t unit);
   static void borrow(Sender& sender, std::int64_t unit);
   static void take(const Shot& shot);
-  static void show_to_tap(const Sender& sender);
+  void show_picture(const Sender& sender) const;
   bool write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out);
   void send(Sender& sender, const Run& run);
   std::size_t index_of(FlowId flow) const;
@@ -120,6 +124,7 @@ class Capture {
   Shutter shutter_;
   std::vector<Sender> senders_;  // in order of flow
   std::deque<Packing> packings_;
+  std::map<FlowId, ContentWatch> contents_;
   SendBuffers buffers_;
   std::vector<Shot> big_shots_;  // their senders wait for them
   bool full_batches_ = false;    // in this poll, big flows keep back what would not fill one

@@ -167,8 +167,19 @@ bool TightRoutes::is_worth_hurrying(const Destination& destination, FlowId flow,
 void TightRoutes::judge(DestinationId id, const Destination& destination, Held& held) const {
   const std::vector<FlowId>& flows = held.flows;
   const Streams streams(*plant_);
-  const bool two_clocks = std::ranges::any_of(
-      flows, [&](FlowId flow) { return plant_->flows[flow].node != plant_->flows[flows.front()].node; });
+  const auto spans_nodes = [&](std::vector<FlowId> some) {
+    std::erase(some, kNoFlow);
+    return std::ranges::any_of(
+        some, [&](FlowId flow) { return plant_->flows[flow].node != plant_->flows[some.front()].node; });
+  };
+  // A fallback never plays beside the route, so their clocks are never compared.
+  std::vector<FlowId> routed = flows;
+  for (const Route& fallback : destination.fallbacks) {
+    for (const FlowId flow : fallback) {
+      if (const auto own = std::ranges::find(routed, flow); own != routed.end()) routed.erase(own);
+    }
+  }
+  const bool two_clocks = spans_nodes(std::move(routed)) || std::ranges::any_of(destination.fallbacks, spans_nodes);
   held.hurries.clear();
   held.links = 0;
   held.hangs_on_strain = false;

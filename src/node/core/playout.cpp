@@ -338,7 +338,7 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
       return false;
     const RouteChoice choice = switcher.choose(outputs_[index].id, group.frame, last_chance);
     if (choice.wait && !last_chance) return false;
-    settled_.push_back({index, choice.route});
+    settled_.push_back({index, choice.route, choice.fallback});
     prefetch(choice.route, 1);
     return true;
   });
@@ -416,6 +416,7 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
   Output& output = outputs_[settled.index];
   const std::span levels(levels_.data(), group.formats.size());
   OutputFrame frame{output.id, group.frame, group.due, align(group, output.tolerance, last_chance), levels};
+  frame.fallback = settled.fallback;
   if (output.tolerance > 0ns && frame.alignment == Alignment::proven) {
     frame.alignment = Alignment::bounded;
     frame.within = bound_met(group, output.tolerance);

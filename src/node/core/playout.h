@@ -128,6 +128,7 @@ class Playout {
   struct Settled {
     std::size_t index;
     const Route* route;
+    std::uint8_t fallback;
     std::array<FlowId, kMaxLevels> flows;
   };
 

@@ -173,6 +173,7 @@ void RingWriter::finish(std::size_t index, const OutputFrame& frame, std::span<c
   header.frame = frame.frame.value;
   header.due_ns = epoch_ns(frame.due);
   header.alignment = static_cast<std::uint8_t>(frame.alignment);
+  header.fallback = frame.fallback;
   header.within_ns = frame.within.count();
   for (std::size_t i = 0; i < frame.levels.size(); ++i) {
     const OutputLevel& level = frame.levels[i];

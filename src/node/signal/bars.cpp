@@ -41,18 +41,25 @@ void draw_still(Canvas canvas, SourceId source, std::string_view name) {
   canvas.write({0, canvas.height() / 10, canvas.width(), canvas.height() * 3 / 10}, name);
 }
 
+void draw_slate(Canvas canvas, std::string_view label) {
+  canvas.fill({0, 0, canvas.width(), canvas.height()}, colour_of(0.6, 0.7, 0.45));
+  canvas.write({canvas.width() / 10, canvas.height() * 2 / 5, canvas.width() * 4 / 5, canvas.height() / 5}, label);
+}
+
 }  // namespace
 
 Bars::Bars(const Plant& plant, FlowId flow)
-    : zone_(plant.time_zone), format_(plant.flows[flow].format), source_(plant.flow_sources[flow]) {
+    : zone_(plant.time_zone), format_(plant.flows[flow].format), source_(plant.flow_sources[flow]), slate_(plant.source_of(flow).signal == Signal::slate) {
   if (format_.essence != Essence::video) return;
   still_.resize(format_.max_frame_bytes());
-  draw_still(Canvas(format_, still_), source_, plant.sources[source_].name);
+  const Canvas canvas(format_, still_);
+  slate_ ? draw_slate(canvas, plant.sources[source_].label) : draw_still(canvas, source_, plant.sources[source_].name);
 }
 
 std::size_t Bars::picture(FrameNumber frame, TrueTime, MutableBytes out) {
   if (out.size() != still_.size()) return 0;
   std::ranges::copy(still_, out.begin());
+  if (slate_) return out.size();
   Canvas canvas(format_, out);
   const Timecode code = timecode(frame);
   const std::size_t width = canvas.width();
@@ -68,6 +75,10 @@ std::size_t Bars::picture(FrameNumber frame, TrueTime, MutableBytes out) {
 }
 
 bool Bars::samples(SampleNumber first, TrueTime, MutableBytes out) {
+  if (slate_) {
+    std::ranges::fill(out, 0);
+    return true;
+  }
   const auto& sine = sine_table();
   SampleNumber frame_end = first;
   bool beep = false;

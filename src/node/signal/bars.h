@@ -1,5 +1,6 @@
 // Pictures and tones for people: each source has its own colours and note, and flashes with a beep once a
-// second, so that a cut and any slip between picture and sound are easy to notice.
+// second, so that a cut and any slip between picture and sound are easy to notice. A slate is only its label,
+// in silence.
 #pragma once
 
 #include <vector>
@@ -27,6 +28,7 @@ class Bars final : public Input {
   TimeZone zone_;
   Format format_;
   SourceId source_;
+  bool slate_;
   std::vector<std::uint8_t> still_;  // the parts of the picture that never change
 };
 

@@ -6,7 +6,7 @@
 namespace fabric {
 
 std::unique_ptr<Input> make_generator(const Plant& plant, FlowId flow, Signal signal) {
-  if (signal == Signal::bars) return std::make_unique<Bars>(plant, flow);
+  if (signal != Signal::test) return std::make_unique<Bars>(plant, flow);
   return std::make_unique<TestSignal>(plant, flow);
 }
 

@@ -9,6 +9,7 @@
 
 #include "clock/expected_leans.h"
 #include "plant/describe.h"
+#include "plant/fallbacks.h"
 #include "plant/in_step.h"
 #include "registry/admission/admission.h"
 #include "registry/admission/reach.h"
@@ -106,6 +107,14 @@ class Checker {
       if (!refusal.empty() && fresh(Kind::first_route, id))
         findings_.push_back({Kind::first_route, "first route: " + refusal});
       for (const FlowId flow : route) admission.reserve(id, flow, Use::playing);
+    }
+    for (const auto& [first_flow, id] : order) {
+      for (const Route& route : plant_.destinations[id].fallbacks) {
+        const std::string refusal = admission.check(id, route).refusal;
+        if (!refusal.empty() && fresh(Kind::first_route, id))
+          findings_.push_back({Kind::first_route, fmt::format("the fallback \"{}\": {}", fallback_name(plant_, route), refusal)});
+        for (const FlowId flow : route) admission.reserve(id, flow, Use::playing);
+      }
     }
   }
 

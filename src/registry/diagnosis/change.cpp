@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "plant/change.h"
+#include "plant/fallbacks.h"
 #include "plant/timing.h"
 #include "registry/diagnosis/laggards.h"
 #include "registry/diagnosis/scope.h"
@@ -66,6 +67,21 @@ Route starting_route(const Plant& running, const Plant& next, const StatusSnapsh
   return route;
 }
 
+// Those that a destination had already were judged with the routes.
+std::string refuse_fallbacks(const Plant& running, const Plant& next, Remainder& after) {
+  for (DestinationId id = 0; id < next.destinations.size(); ++id) {
+    for (const Route& route : next.destinations[id].fallbacks) {
+      const bool is_old = id < running.destinations.size() &&
+                          std::ranges::count(running.destinations[id].fallbacks, route) != 0;
+      if (is_old || std::ranges::none_of(route, is_flow)) continue;
+      if (const std::string cause = after.admit(id, route); !cause.empty())
+        return fmt::format(R"("{}" could not play its fallback "{}": {})", next.destinations[id].name,
+                           fallback_name(next, route), cause);
+    }
+  }
+  return {};
+}
+
 // They are checked last, so that it is they that are blamed for a full link.
 std::string refuse_first_routes(const Plant& running, const Plant& next, const StatusSnapshot& status,
                                 Remainder& after) {
@@ -78,7 +94,7 @@ std::string refuse_first_routes(const Plant& running, const Plant& next, const S
                          running.destination_ids.contains(name) ? "" : "first ", cause);
     }
   }
-  return {};
+  return refuse_fallbacks(running, next, after);
 }
 
 // An undrain is never refused, so what is drained must be fit to come back to.
@@ -157,6 +173,10 @@ Concerns narrow(const Plant& next, const StatusSnapshot& status, Scope scope, st
   for (DestinationId id = 0; has_routes && id < timelines.size(); ++id) concerns(id, *timelines[id]);
   for (DestinationId id = running.destinations.size(); id < next.destinations.size(); ++id)
     load->add(starting_route(running, next, status, id));
+  for (DestinationId id = 0; id < next.destinations.size(); ++id) {
+    if (!changes_fallbacks(running, next, id)) continue;
+    for (const Route& route : next.destinations[id].fallbacks) load->add(route);
+  }
   // Half is left for the takes that come before the change is committed.
   return load->bit_rate() == 0 || load->bit_rate() <= room / 2 ? concerns : Concerns();
 }

@@ -53,6 +53,8 @@ class Inquiry {
       if (out_.findings.empty())
         add({.cause = std::string(status.reason),
              .remedy = "a take shows so for up to 200 ms; if it lasts, see `fabric history --waiting`"});
+    } else if (seen.standin.rank != 0) {
+      examine_fallback(seen, status.fallback);
     } else if (seen.unsent && seen.mark == Mark::none) {
       add({.hop = plant_.processes[spec_.node].name,
            .cause = "its plain RTP is not being sent",
@@ -66,7 +68,10 @@ class Inquiry {
       examine(seen, seen);
     }
     for (Finding& finding : gateway_troubles(snapshot, spec_, status.wanted)) add(std::move(finding));
-    if (snapshot.confirmed()) find_input_troubles(status.active);
+    if (snapshot.confirmed()) find_input_troubles(std::span(seen.active.data(), seen.active.size()));
+    if (!status.content_alarm.empty())
+      add({.cause = status.content_alarm,
+           .remedy = "it comes so from its sender; if that is meant, set the source's `alarms`"});
     if (status.protection == Protection::single) find_lost_legs(snapshot, status.active);
     if (status.protection == Protection::both) find_recurring_loss(status.loss_spells);
     if (snapshot.confirmed()) find_short_offset(snapshot, status.wanted);
@@ -94,6 +99,10 @@ class Inquiry {
     if (blemish == nullptr && (!scene_.heard(spec_.node) || is_unheard(annals_, spec_.node, time_))) {
       add(scene_.silent(spec_.node));
       return finish(Liveness::stale, "was", seen.active);
+    }
+    if (seen.standin.rank != 0) {
+      examine_failed_route(seen);
+      return finish(Liveness::fallback, "was", seen.active);
     }
     if (blemish != nullptr && seen.mark == Mark::none) {
       examine_losses(seen);
@@ -263,6 +272,21 @@ class Inquiry {
     }
   }
 
+  void examine_failed_route(Observation seen) {
+    seen.mark = seen.standin.cause;
+    seen.marked_level = seen.standin.level;
+    examine(seen, {});
+  }
+
+  void examine_fallback(Observation seen, std::string_view name) {
+    if (!seen.standin.returning) examine_failed_route(seen);
+    add({.cause = fmt::format("it plays its fallback, \"{}\"{}", name,
+                              seen.standin.returning ? ", though its source is back" : ""),
+         .remedy = "it returns by itself once its source has stayed well, or at once on a take"});
+    seen.active = seen.standin.flows;
+    if (seen.mark != Mark::none) examine(seen, {});
+  }
+
   // Its latest frame was a good one, so the cause is sought for the last that it lost.
   void examine_losses(Observation seen) {
     seen.mark = seen.losses.mark;
@@ -281,7 +305,8 @@ class Inquiry {
                                             "idle",
                                             "a foreign receiver, whose output cannot be checked",
                                             "degraded: it keeps losing frames, or cannot send them",
-                                            "not playing what was last taken, since that take failed"};
+                                            "not playing what was last taken, since that take failed",
+"on a fallback, since its source failed"};
     out_.status = status;
     out_.summary = fmt::format(
         "\"{}\" {} {}{}", spec_.name, tense, kStates[static_cast<int>(status)],

@@ -113,7 +113,7 @@ void Chronicle::observe(PlantTime now, DestinationId destination,
   const Observation& was = *event.was;
   const bool rerouted = was.active != seen->active;
   const bool idle = std::ranges::none_of(was.active, is_flow) || std::ranges::none_of(seen->active, is_flow);
-  if (was.mark != seen->mark || was.marked_level != seen->marked_level ||
+  if (was.mark != seen->mark || was.standin.rank != seen->standin.rank || was.marked_level != seen->marked_level ||
       (rerouted && (was.mark != Mark::none || idle)))
     add(Topic::mark, event);
   if (was.protection != seen->protection || (rerouted && was.protection != Protection::both))
@@ -141,9 +141,11 @@ void Chronicle::note_account(PlantTime now, ProcessId node, const pb::Report& re
 void Chronicle::note_blemish(const pb::Blemish& blemish) {
   const Destination& destination = plant_.destinations[blemish.destination()];
   const FrameNumber last = decode_frame(blemish.last_frame());
-  const Observation seen{.active = decode_flows(blemish.active()),
+  Observation seen{.active = decode_flows(blemish.active()),
                          .mark = decode_enum(blemish.mark(), kLastMark),
                          .marked_level = static_cast<std::uint8_t>(blemish.marked_level())};
+  // The run does not say which flows stood in, and `why` asks only what failed.
+  if (blemish.covered()) seen.standin = {seen.active, 1, seen.mark, seen.marked_level};
   const FrameNumber now = first_due(destination, surveyed_);
   const auto recent = [&](FrameNumber frame) { return std::clamp(frame, now - 100'000'000, now + 1'000); };
   // A node that was cut off repeats older runs too, for the as-run log. Here that time is unheard.

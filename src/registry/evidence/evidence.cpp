@@ -20,7 +20,8 @@ bool fits(const Plant& plant, const Destination& destination, const Observation&
   const auto exists = [&](FlowId flow) { return flow == kNoFlow || plant.has_flow(flow); };
   return seen.active.size() == destination.levels.size() &&
          std::max(seen.marked_level, seen.losses.level) < seen.active.size() &&
-         std::ranges::all_of(seen.active, exists);
+         std::ranges::all_of(seen.active, exists) && seen.on_air().size() == seen.active.size() &&
+         seen.standin.level < seen.active.size() && std::ranges::all_of(seen.standin.flows, exists);
 }
 
 Evidence::Evidence(const Plant& plant, std::uint64_t run, LocalTime now)
@@ -93,6 +94,8 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
   if (!report.gateways().empty())
     latest.gateways =
         std::make_shared<std::vector<pb::GatewayReport>>(report.gateways().begin(), report.gateways().end());
+  if (!report.contents().empty())
+    latest.contents = std::make_shared<std::vector<pb::Content>>(report.contents().begin(), report.contents().end());
   latest.unanswering.assign(report.unanswering().begin(), report.unanswering().end());
   latest.unheard.assign(report.unheard().begin(), report.unheard().end());
   latest.silent.assign(report.silent().begin(), report.silent().end());
@@ -122,6 +125,7 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
                    .within_us = observation.within_us(),
                    .loss_spells = {static_cast<std::uint8_t>(observation.red_loss_spells()),
                                    static_cast<std::uint8_t>(observation.blue_loss_spells())}};
+  if (observation.has_standin()) seen.standin = decode(observation.standin());
   if (!fits(plant_, destination, seen)) seen = {};
   observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
 }

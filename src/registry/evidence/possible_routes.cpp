@@ -44,6 +44,7 @@ std::vector<Route> PossibleRoutes::all() const {
       if (is_flow(route[level]) && !can_play(plant, route[level], levels[level])) route[level] = kNoFlow;
     }
   }
+  std::ranges::copy(plant.destinations[destination].fallbacks, std::back_inserter(routes));
   std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
   return routes;
 }

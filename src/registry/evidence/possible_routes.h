@@ -21,7 +21,8 @@ struct PossibleRoutes {
   // The flows that it may have on air by then against the log's will, with kKeepFlow on the other levels.
   std::vector<Flows> strays(PlantTime by = PlantTime::max()) const;
 
-  // Every whole route with any source: as it stands, after each take that waits, and with each of those.
+  // Every whole route with any source: as it stands, after each take that waits, with each of those, and on
+  // each fallback.
   std::vector<Route> all() const;
 };
 

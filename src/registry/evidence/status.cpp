@@ -7,8 +7,10 @@
 #include "clock/stamp.h"
 #include "control/timing.h"
 #include "control/version.h"
+#include "plant/fallbacks.h"
 #include "plant/in_step.h"
 #include "plant/text.h"
+#include "registry/evidence/contents.h"
 #include "registry/evidence/isolation.h"
 
 namespace fabric {
@@ -51,6 +53,8 @@ StatusSnapshot::StatusSnapshot(const Plant& plant, Contents contents)
     } else if (const auto& reported = contents_.latest[node].unprotected) {
       std::ranges::copy(*reported, std::back_inserter(unprotected_));
     }
+    if (const auto& seen = contents_.latest[node].contents)
+      has_content_faults_ |= std::ranges::any_of(*seen, &pb::Content::fault);
   }
   std::ranges::sort(unprotected_);
 }
@@ -69,10 +73,10 @@ bool StatusSnapshot::would_mute_alone(const Destination& spec, std::span<const F
 Protection StatusSnapshot::protection_of(const Destination& spec, const Observation& seen) const {
   const auto on_one_leg = [&](FlowId flow) { return lacks_a_leg(flow); };
   const auto mutes_alone = [&](Plane plane) {
-    return would_mute_alone(spec, {seen.active.data(), seen.active.size()}, plane);
+    return would_mute_alone(spec, {seen.on_air().data(), seen.on_air().size()}, plane);
   };
   if (seen.protection != Protection::both) return seen.protection;
-  return std::ranges::any_of(seen.active, on_one_leg) || std::ranges::any_of(kPlanes, mutes_alone)
+  return std::ranges::any_of(seen.on_air(), on_one_leg) || std::ranges::any_of(kPlanes, mutes_alone)
              ? Protection::single
              : Protection::both;
 }
@@ -114,7 +118,8 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     return flows.empty() ? unrouted(spec.levels.size()) : std::span(flows.data(), flows.size());
   };
 
-  DestinationStatus status{.wanted = view(wanted.flows), .active = view(seen.active)};
+  DestinationStatus status{.wanted = view(wanted.flows), .active = view(seen.on_air())};
+  if (seen.standin.rank != 0) status.fallback = fallback_name(plant_, status.active);
   if (contents_.numbers) status.number = contents_.numbers->destinations.number_of(destination);
   if (!wanted.flows.empty()) status.lock = contents_.timelines[destination]->lock.get();
   if (!wanted.flows.empty() && contents_.timelines[destination]->failed) {
@@ -135,6 +140,7 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
   for (const OverbookedLink& link : *contents_.overbooked) {
     if (std::ranges::binary_search(link.destinations, destination)) status.overbooked = link.alarm;
   }
+  if (has_content_faults_) status.content_alarm = content_alarm(*this, status.active);
   status.alignment = seen.alignment;
   status.within_us = seen.within_us;
   status.protection = protection_of(spec, seen);
@@ -149,6 +155,11 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     if (unadopted) status.reason = registry::kUnadopted;
   } else if (std::ranges::none_of(wanted.flows, is_flow)) {
     status.status = Liveness::idle;
+  } else if (seen.standin.rank != 0 && seen.mark == Mark::none && !seen.unsent) {
+    status.status = Liveness::fallback;
+    status.reason = seen.standin.returning
+                        ? "its source is back, and returns once it has stayed well"
+                        : explain(spec.levels[seen.standin.level].format.essence, seen.standin.cause);
   } else if (seen.losses.frames > 0 && !seen.losses.unbroken) {
     status.status = Liveness::degraded;
     status.reason = explain(spec, seen.losses);

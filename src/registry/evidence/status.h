@@ -17,7 +17,7 @@
 
 namespace fabric {
 
-enum class Liveness : std::uint8_t { live, pending, marked, stale, idle, unverified, degraded, failed };
+enum class Liveness : std::uint8_t { live, pending, marked, stale, idle, unverified, degraded, failed, fallback };
 
 // These numbers are stored, in the as-run log.
 enum class Progress : std::uint8_t {
@@ -40,7 +40,7 @@ Progress progress_of(TakeState state);  // of a take whose time has come
 struct DestinationStatus {
   // One flow or kNoFlow a level. The views last as long as the snapshot.
   std::span<const FlowId> wanted;  // by the log; a scheduled take counts from its frame
-  std::span<const FlowId> active;  // as its node last reported
+  std::span<const FlowId> active;  // as its node last reported: a fallback's, while one plays
   Liveness status = Liveness::stale;
   Alignment alignment = Alignment::none;
   Protection protection = Protection::none;
@@ -52,6 +52,8 @@ struct DestinationStatus {
   std::uint32_t number = registry::kUnnumbered;  // for panels
   std::uint32_t within_us = 0;                   // if it is `bounded`
   LossSpellCounts loss_spells{};
+  std::string_view fallback = {};  // the name of the one that plays
+  std::string content_alarm = {};  // of the flows that it plays: see contents.h
 };
 
 // One direction of a link whose routes need more than its capacity.
@@ -155,6 +157,7 @@ class StatusSnapshot {
     return {plant_, id, later, contents_.takes, *contents_.observations[id]};
   }
   Presence flow(FlowId flow) const;
+  bool has_content_faults() const { return has_content_faults_; }  // see contents.h
   bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, whole_flow(flow)); }
   Nanos bound_by(ProcessId node, Plane plane) const;  // of its clock, if that plane were the only one
   bool would_mute_alone(const Destination& spec, std::span<const FlowId> route, Plane plane) const;
@@ -197,6 +200,7 @@ class StatusSnapshot {
   std::shared_ptr<const Plant> edition_ = keep_alive(plant_);
   Contents contents_;
   std::vector<FlowId> unprotected_;  // sorted: foreign streams that are not known to have both their legs
+  bool has_content_faults_ = false;
 
   // The wanted routes of destinations that have takes, kept for the views that readers were given.
   mutable LendingMutex mutex_;

@@ -27,9 +27,24 @@ Reservations::Reservations(const Plant& plant, const Paths& paths, const State& 
       expected_(plant.destinations.size()),
       is_touched_(plant.destinations.size()),
       has_playing_(plant.destinations.size()),
-      silent_(plant.processes.size()) {}
+      silent_(plant.processes.size()) {
+  reserve_fallbacks();
+}
+
+// As planned, since nothing reports that they are flowing, so no take may count on their being near.
+void Reservations::reserve_fallbacks() {
+  for (DestinationId id = 0; id < plant_.destinations.size(); ++id) {
+    for (const Route& route : plant_.destinations[id].fallbacks) {
+      for (const FlowId flow : route) {
+        if (is_flow(flow)) fallbacks_.emplace_back(id, flow);
+      }
+    }
+  }
+  for (const auto& [id, flow] : fallbacks_) admission_.reserve(id, flow, Use::planned);
+}
 
 void Reservations::release_removed(const Plant& next) {
+  for (const auto& [id, flow] : std::exchange(fallbacks_, {})) admission_.release(id, flow, Use::planned);
   for (DestinationId id = 0; id < claims_.size(); ++id) {
     if (!next.destinations[id].removed) continue;
     for (const Claim claim : std::exchange(claims_[id], {})) admission_.release(id, claim.flow, claim.use());
@@ -46,6 +61,7 @@ void Reservations::take_edition() {
   is_touched_.resize(plant_.destinations.size());
   has_playing_.resize(plant_.destinations.size());
   silent_.resize(plant_.processes.size());
+  reserve_fallbacks();
 }
 
 // A router floods that it is drained only once it has heard so. No take may count on it meanwhile.
@@ -194,7 +210,7 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   // A node that has just started reports its route while the joins are still on their way.
   const Mark mark = evidence_.observation(destination)->mark;
   const bool heard =
-      !silent_[plant_.destinations[destination].node] && mark != Mark::no_routes_yet && mark != Mark::missing;
+      !silent_[plant_.destinations[destination].node] && mark != Mark::no_routes_yet && mark != Mark::missing && evidence_.observation(destination)->standin.rank == 0;
   const auto plays = [&](FlowId flow) {
     return heard && std::ranges::count(playing, flow) != 0 && is_reported(flow) &&
            (!flooded_ || std::ranges::count(claims_[destination], Claim{flow, true}) != 0);

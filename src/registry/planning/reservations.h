@@ -65,6 +65,7 @@ class Reservations {
   };
   using Claims = boost::container::small_vector<Claim, 10>;  // one cache line
 
+  void reserve_fallbacks();
   void follow_paths();
   void follow_silences();
   void touch(DestinationId destination);
@@ -82,6 +83,7 @@ class Reservations {
   std::optional<std::pair<std::uint64_t, Revision>> followed_;  // the version of both
   Admission admission_;
   std::vector<Claims> claims_;  // by destination, sorted
+  std::vector<std::pair<DestinationId, FlowId>> fallbacks_;  // reserved apart, since no take frees them
   std::vector<PlantTime> next_cut_;
   std::vector<std::uint32_t> expected_;  // by destination: a bit for each level that such a take sets
   std::set<std::pair<PlantTime, DestinationId>> cuts_;

@@ -20,7 +20,8 @@ constexpr std::pair<std::string_view, std::string_view> kActionsAndResults[] = {
                                                                                 {"outage", "clear"},
                                                                                 {"outage", "unheard"},
                                                                                 {"outage", "heard"},
-                                                                                {"apply", "removed"}};
+                                                                                {"apply", "removed"},
+{"outage", "fallback"}};
 
 // By Gap::Cause.
 constexpr std::pair<std::string_view, std::string_view> kGapResultsAndReasons[] = {

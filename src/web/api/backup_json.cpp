@@ -232,7 +232,8 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
     // A take that its node has yet to report is undone like any other.
     const bool follows_log = !shuns(status.contents().latest[destination.node].era, status.contents().era);
     const bool unreported = follows_log && before[id] != routes[id];
-    const auto now = unreported ? std::span(before[id].data(), before[id].size()) : seen.active;
+    const Flows& route = status.contents().observations[id]->active;  // a restore moves no fallback
+    const auto now = unreported ? std::span(before[id].data(), before[id].size()) : seen.fallback.empty() ? seen.active : std::span(route.data(), route.size());
     const bool known = status.age(destination.node) <= timing::kEvidenceAge;
     if (known && std::ranges::equal(now, routes[id])) continue;
     json.open('{').key("destination").raw(names.quoted_destination(id)).key("now");

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "registry/evidence/contents.h"
 #include "web/api/gateways.h"
 #include "web/api/json_text.h"
 #include "web/api/link_rows.h"
@@ -118,6 +119,12 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
   for (const SourceId id : present(plant.sources)) {
     if (const Presence presence = status.source(id); presence != Presence::present)
       out.sample(1, fmt::format(",source={},status=\"{}\"", quote(plant.sources[id].name), word(presence)));
+  }
+  out.begin("source_content_alarm", "gauge");
+  for (FlowId id = 0; status.has_content_faults() && id < plant.flows.size(); ++id) {
+    if (const ContentFault fault = content_fault(status, id); fault != ContentFault::none)
+      out.sample(1, fmt::format(R"(,source={},level="{}",alarm="{}")", quote(plant.source_of(id).name),
+                                plant.flows[id].level, name_of(fault)));
   }
   out.begin("destination_in_trouble", "gauge");
   for (const DestinationId id : present(plant.destinations)) {

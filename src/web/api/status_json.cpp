@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/time/utc.h"
+#include "plant/fallbacks.h"
 #include "plant/patterns.h"
 #include "plant/region.h"
+#include "registry/evidence/contents.h"
 #include "web/api/json_text.h"
 #include "web/api/link_rows.h"
 #include "web/api/offsets_json.h"
@@ -94,6 +96,19 @@ void write_panel_number(JsonText& json, std::uint32_t number) {
   if (number != registry::kUnnumbered) json.key("number").number(number + 1);
 }
 
+void write_peaks(JsonText& json, const Source& source, const StatusSnapshot& status) {
+  const auto has_levels = [&](FlowId flow) { return !sound_levels(status, flow).empty(); };
+  if (std::ranges::none_of(source.flows, has_levels)) return;
+  json.key("peaks_dbfs").open('{');
+  for (const FlowId flow : source.flows) {
+    if (!has_levels(flow)) continue;
+    json.key(status.plant().flows[flow].level).open('[');
+    for (const unsigned char down : sound_levels(status, flow)) json.number(-down);
+    json.close(']');
+  }
+  json.close('}');
+}
+
 void open_destination(JsonText& json, const Names& names, DestinationId id, const DestinationStatus& status) {
   const Destination& destination = names.plant().destinations[id];
   json.open('{').raw(names.destination_fields(id));
@@ -113,6 +128,13 @@ void open_destination(JsonText& json, const Names& names, DestinationId id, cons
   if (const auto [red, blue] = status.loss_spells; red + blue > 0)
     json.key("loss_spells").open('{').key("red").number(int{red}).key("blue").number(int{blue}).close('}');
   if (!status.alarm.empty()) json.key("alarm").text(status.alarm);
+  if (!status.content_alarm.empty()) json.key("content_alarm").text(status.content_alarm);
+  if (!status.fallback.empty()) json.key("fallback").text(status.fallback);
+  if (!destination.fallbacks.empty()) {
+    json.key("fallbacks").open('[');
+    for (const Route& route : destination.fallbacks) json.text(fallback_name(names.plant(), route));
+    json.close(']');
+  }
   if (!status.overbooked.empty()) json.key("overbooked").text(status.overbooked);
   write_panel_number(json, status.number);
   if (status.lock != nullptr) write_lock(json.key("lock").open('{'), *status.lock).close('}');
@@ -169,11 +191,14 @@ JsonText& write_moment(JsonText& json, const Plant& plant, const StatusSnapshot&
   return json;
 }
 
-void write_source(JsonText& json, const Names& names, SourceId id, const StatusSnapshot& status) {
+void write_source(JsonText& json, const Names& names, SourceId id, const StatusSnapshot& status, bool with_peaks) {
   const Plant& plant = names.plant();
   json.open('{').raw(names.source_fields(id)).key("levels").open('[');
   for (const FlowId flow : plant.sources[id].flows) json.plain(plant.flows[flow].level);
   json.close(']').key("status").plain(word(status.source(id)));
+  if (const std::string alarm = content_alarm(status, plant.sources[id].flows); !alarm.empty())
+    json.key("content_alarm").text(alarm);
+  if (with_peaks) write_peaks(json, plant.sources[id], status);
   if (const auto& numbers = status.contents().numbers)
     write_panel_number(json, numbers->sources.number_of(id));
   if (const Lamps lamps = lamps_of(*status.contents().lamps, id); lamps != Lamps{}) {
@@ -317,7 +342,7 @@ StatusView sources_view(const Call& call, const Names& names) {
       if (plant.processes[source.node].remote) continue;  // its own region lists it
       const std::string_view presence = word(status.source(id));
       if (!filter.keeps(source.name, plant.processes[source.node], presence)) continue;
-      write_source(json, names, id, status);
+      write_source(json, names, id, status, true);
     }
     return finish(json.close(']'), status);
   };

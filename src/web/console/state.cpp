@@ -2,8 +2,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <charconv>
+#include <set>
 
 #include "control/timing.h"
+#include "registry/evidence/contents.h"
 #include "routing/service.h"
 #include "web/api/json_text.h"
 #include "web/api/words.h"
@@ -114,6 +116,29 @@ void write_third_parties(JsonText& json, const StatusSnapshot& status) {
   json.close(']');
 }
 
+// By source, for those that are watched: the peak of its loudest channel in dBFS, and any alarm.
+void write_contents(JsonText& json, const Plant& plant, const StatusSnapshot& status) {
+  std::map<SourceId, int> peaks;
+  std::set<SourceId> alarmed;
+  for (const registry::LatestReport& said : status.contents().latest) {
+    if (!said.contents) continue;
+    for (const pb::Content& content : *said.contents) {
+      if (content.flow() >= plant.flows.size()) continue;
+      const SourceId source = plant.flow_sources[content.flow()];
+      if (content_fault(status, content.flow()) != ContentFault::none) alarmed.insert(source);
+      for (const unsigned char down : sound_levels(status, content.flow())) {
+        int& peak = peaks.try_emplace(source, -down).first->second;
+        peak = std::max(peak, -down);
+      }
+    }
+  }
+  json.key("peaks").open('{');
+  for (const auto& [id, peak] : peaks) json.key(std::to_string(id)).number(peak);
+  json.close('}').key("content_alarms").open('{');
+  for (const SourceId id : alarmed) json.key(std::to_string(id)).text(content_alarm(status, plant.sources[id].flows));
+  json.close('}');
+}
+
 // The first texts are the sources' words, in every reply, since a page may keep `sources` from an earlier
 // one.
 void write_rows(JsonText& json, const Plant& plant, const StatusSnapshot& status, const RowVersions& rows,
@@ -150,6 +175,7 @@ void write_state(JsonText& json, const Site& site, const StatusSnapshot& status,
   json.key("time").plain(api::time_text(status.time()));
   write_processes(json, site.plant, status);
   write_third_parties(json, status);
+  write_contents(json, site.plant, status);
   Texts texts;
   write_rows(json, site.plant, status, rows, since, texts);
   json.key("tally").open('{');

@@ -1,6 +1,7 @@
 #include "web/editions/rejudge.h"
 
 #include "plant/change.h"
+#include "plant/fallbacks.h"
 #include "plant/link_offsets.h"
 #include "registry/diagnosis/change.h"
 #include "registry/diagnosis/doubts.h"
@@ -19,6 +20,9 @@ bool may_harm_routes(const Plant& running, const Plant& next) {
   const auto is_routed = [&](const Destination& added) {
     return std::ranges::any_of(added.first_route, is_flow) || running.destination_ids.contains(added.name);
   };
+  for (DestinationId id = 0; id < next.destinations.size(); ++id) {
+    if (changes_fallbacks(running, next, id)) return true;
+  }
   return !delta(running.links, next.links).empty() || !retimed(running, next).empty() ||
          std::any_of(std::next(next.destinations.begin(), std::ssize(running.destinations)),
                      next.destinations.end(), is_routed);
