@@ -870,6 +870,7 @@ components:
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
         users: {type: array, items: {$ref: "#/components/schemas/User"}}
+        hosts: {type: string, description: "Which venues may dial in, in Base64. It holds no secret"}
         panel_numbers:
           type: object
           description: Names, in the order of their numbers
@@ -1161,6 +1162,7 @@ components:
         destination: {type: string}
         time: {$ref: "#/components/schemas/Time"}
         status: {enum: [live, pending, degraded, failed, fallback, marked, stale, idle, unverified, unknown]}
+        content_alarm: {$ref: "#/components/schemas/Source/properties/content_alarm"}
         summary: {type: string}
         findings:
           type: array
@@ -1283,6 +1285,9 @@ components:
             blue: {type: integer}
         lost_frames: {type: integer, description: "In the last 10 s, while it keeps losing them"}
         alarm: {type: string}
+        fallback: {type: string, description: "The one that plays, whose sources are then in `active`"}
+        fallbacks: {type: array, items: {type: string}, description: The best first}
+        content_alarm: {$ref: "#/components/schemas/Source/properties/content_alarm"}
         number: {$ref: "#/components/schemas/Source/properties/number"}
         overbooked: {type: string, description: "A link of its route that is asked for more than its capacity"}
         lock: {$ref: "#/components/schemas/Lock"}
@@ -1298,6 +1303,11 @@ components:
         site: {type: string}
         levels: {type: array, items: {type: string}}
         status: {enum: [present, absent, unknown]}
+        content_alarm: {type: string, description: "Silence, black or a frozen picture, with the source's name"}
+        peaks_dbfs:
+          type: object
+          description: By level, each channel's peak in the last quarter second. Events leave it out
+          additionalProperties: {type: array, items: {type: integer, minimum: -96, maximum: 0}}
         reason: {type: string, description: Only while its region cannot be reached}
         number: {type: integer, description: "By which panels know it, from 1. Only in a plant with panels or tally"}
         tally: {enum: [red, green, amber], description: "From the mixer, while a lamp is lit. Amber is red and green together"}
@@ -1321,7 +1331,7 @@ components:
               hub: {type: string}
               dial: {type: string}
               plane: {enum: [red, blue, both]}
-              status: {enum: [up, down, unknown]}
+              status: {enum: [up, narrow, down, unknown]}
               from: {type: string, description: The address and port that the hub last heard it from}
               hub_told: {type: boolean, description: The hub has the latest invitation or revocation}
     Process:

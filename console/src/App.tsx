@@ -1,5 +1,5 @@
 import { useMemo, useState } from "react";
-import { networkAlarms, outputAlarms, overbookingAlarms } from "./model/alarms";
+import { contentAlarms, networkAlarms, outputAlarms, overbookingAlarms } from "./model/alarms";
 import { changed } from "./model/changes";
 import { gatewayAlarms } from "./model/gateways";
 import { hostAlarms } from "./model/hosts";
@@ -68,9 +68,10 @@ export function App(): React.JSX.Element {
   const View = VIEWS[shown];
   const ofOutputs = useMemo(() => outputAlarms(plant, rows, thirdParties), [plant, rows, thirdParties]);
   const ofLinks = overbookingAlarms(useSession().feed.snapshot?.reply.overbooked);
+  const ofSources = contentAlarms(useSession().feed.snapshot?.reply.content_alarms);
   const ofGateways = gatewayAlarms(useSession().records.gateways.current);
   const ofNetwork = [...hostAlarms(useSession().records.hosts.current), ...networkAlarms(plant, network)];
-  const alarms = [...ofOutputs, ...ofLinks, ...ofGateways, ...ofNetwork].sort((a, b) =>
+  const alarms = [...ofOutputs, ...ofSources, ...ofLinks, ...ofGateways, ...ofNetwork].sort((a, b) =>
     a.severity.localeCompare(b.severity),
   );
   const show = (name: string) => () => {

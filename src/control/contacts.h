@@ -67,6 +67,7 @@ class Contacts {
         message.mutable_report()->set_edition(edition_);
         message.mutable_report()->set_version(program_version());
         message.mutable_report()->set_users_version(users_->version());
+        users_->report_lost_revocations(*message.mutable_report());
         add_lateness(now, replica, *message.mutable_report());
         add_unanswering(*message.mutable_report());
         send(replica, message);

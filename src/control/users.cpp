@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <mutex>
 
 #include "control/digest.h"
@@ -88,8 +89,25 @@ std::string check_may_change(const pb::User& user, const std::string& name) {
 void KnownUsers::offer(const pb::Users& users) {
   const std::lock_guard lock(mutex_);
   if (users_ && users.version() <= version_) return;
-  users_ = std::make_shared<const pb::Users>(users);
+  pb::Users next = users;
+  lost_.clear();
+  std::map<std::string_view, const pb::User*> before;
+  for (const pb::User& user : (users_ ? *users_ : pb::Users::default_instance()).users()) before[user.name()] = &user;
+  for (pb::User& user : *next.mutable_users()) {
+    const auto found = before.find(user.name());
+    if (found == before.end() || user.revoked() || user.changed() >= found->second->changed()) continue;
+    if (!found->second->revoked() && found->second->token_hash() == user.token_hash()) continue;
+    user.set_revoked(true);
+    user.set_changed(found->second->changed());
+    lost_.push_back(user);
+  }
+  users_ = std::make_shared<const pb::Users>(std::move(next));
   version_ = users.version();
+}
+
+void KnownUsers::report_lost_revocations(pb::Report& report) const {
+  const std::lock_guard lock(mutex_);
+  report.mutable_lost_revocations()->Add(lost_.begin(), lost_.end());
 }
 
 UsersPtr KnownUsers::get() const {

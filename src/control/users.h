@@ -54,6 +54,11 @@ class KnownUsers {
   void offer(const pb::Users& users);
 
   UsersPtr get() const;  // null until a replica that has a quorum has said
+
+  // Of a later list that lacks the end of a token or panel which this one knew of, so the log has lost it.
+  // They stay revoked here.
+  void report_lost_revocations(pb::Report& report) const;
+
   std::uint64_t version() const { return version_; }
 
   void count(const CounterSink& sink) const;
@@ -64,6 +69,7 @@ class KnownUsers {
  private:
   mutable LendingMutex mutex_;
   UsersPtr users_;
+  std::vector<pb::User> lost_;
   std::atomic<std::uint64_t> version_ = 0;
 };
 

@@ -59,6 +59,11 @@ Gateway::Gateway(const GatewaySpec& spec) : name_(spec.name) {
   picture_ = out.video.format;
   if (spec.srt) link_ = std::make_unique<SrtLink>(srt);
   sink_ = spec.source ? make_rtp_writer(out, counts_) : make_feed_writer(*link_, srt, out, counts_);
+  if (!spec.source) {
+    auto steady = std::make_unique<SteadySink>(std::move(sink_), picture_, out.channels(), [rate = picture_.rate] { return frame_at(host_time(), rate); });
+    steady_ = steady.get();
+    sink_ = std::move(steady);
+  }
   if (spec.destination) {
     const GatewayLevels& in = *spec.destination;
     reader_ = std::make_unique<PictureReader>(in.video.format);
@@ -84,6 +89,7 @@ Gateway::Gateway(const GatewaySpec& spec) : name_(spec.name) {
     std::thread(&Gateway::play_feed, this, out).detach();
   }
   if (!spec.source) std::thread(&Gateway::stay_connected, this).detach();
+  if (!spec.source) std::thread(&Gateway::keep_sending, this).detach();
   std::thread(&Gateway::work_on_pictures, this).detach();
 }
 
@@ -96,6 +102,17 @@ void Gateway::take_sound(std::size_t level, const Format& from, const Format& to
 void Gateway::stay_connected() {
   for (;; std::this_thread::sleep_for(kRetry)) {
     if (!link_->connected()) link_->connect();
+  }
+}
+
+void Gateway::keep_sending() {
+  while (true) {
+    std::this_thread::sleep_for(frame_start(frame_at(host_time(), picture_.rate) + 1, picture_.rate) - host_time());
+    try {
+      steady_->fill();
+    } catch (const std::runtime_error&) {
+      ++counts_.malformed;
+    }
   }
 }
 
@@ -200,7 +217,8 @@ void Gateway::work_on_pictures() {
 
 pb::GatewayReport Gateway::report() {
   const std::uint64_t pictures = counts_.pictures;
-  const bool live = std::exchange(reported_pictures_, pictures) != pictures;
+  const bool sends_black = steady_ != nullptr && steady_->sends_black();
+  const bool live = std::exchange(reported_pictures_, pictures) != pictures && !sends_black;
   std::unique_lock lock(feed_mutex_);
   const std::string sound_faults = describe(std::exchange(sound_faults_, {}));
   lock.unlock();
@@ -213,6 +231,7 @@ pb::GatewayReport Gateway::report() {
     report.set_reason("it drops media for want of CPU or bandwidth");
   if (!sound_faults.empty()) report.set_reason(sound_faults);
   if (!live) report.set_reason("no picture that it can decode is coming");
+  if (sends_black) report.mutable_reason()->append(", so it sends black");
   report.set_written(epoch_ns(runtime::true_now()));
   report.set_pid(getpid());
   report.set_pictures(pictures);

@@ -5,6 +5,7 @@
 
 #include "gateway/plain_rtp.h"
 #include "gateway/srt_link.h"
+#include "gateway/steady_sink.h"
 
 namespace fabric::gateway {
 
@@ -19,6 +20,7 @@ class Gateway {
  private:
   void take_sound(std::size_t level, const Format& from, const Format& to, const wire::RtpPacket& packet);
   void stay_connected();
+  void keep_sending();
   void receive_feed(const GatewayLevels& source);
   void play_feed(const GatewayLevels& source);
   void take_picture_packet(const Format& format, const wire::RtpPacket& packet);
@@ -35,6 +37,7 @@ class Gateway {
   TrueTime overran_at_;
   std::unique_ptr<SrtLink> link_;
   std::unique_ptr<Sink> sink_;
+  SteadySink* steady_ = nullptr;  // that, if it sends a feed
 
   std::mutex feed_mutex_;
   std::unique_ptr<Synchroniser> synchroniser_;

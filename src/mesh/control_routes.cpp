@@ -26,7 +26,7 @@ bool ControlRoutes::may_pass(ProcessId origin, ProcessId at, const Port& port) c
 // A link that is being removed is a last resort: it may be how its far end hears of the edition.
 ControlRoutes::Tree ControlRoutes::search(Plane plane) const {
   const auto step = [&](ProcessId at, const Port& port, Cost so_far) -> std::optional<Cost> {
-    if (!paths_.link_up(port.link) || !may_pass(self_, at, port)) return std::nullopt;
+    if ((!paths_.link_up(port.link) && !paths_.is_narrow(port.link)) || !may_pass(self_, at, port)) return std::nullopt;
     const Link& link = plant_->links[port.link];
     return Cost{so_far.first + (link.planes.has(plane) && !link.removed ? 0 : 1),
                 so_far.second + worst_delay(outbound(*plant_, paths_.measured(port))) + kRelayTime};
@@ -43,7 +43,7 @@ ControlRoute ControlRoutes::trace(const Tree& tree, ProcessId peer) const {
     route.ports.push_back(
         static_cast<char>(std::ranges::find(ports, tree[at]->link, &Port::link) - ports.begin()));
     const Link& link = plant_->links[tree[at]->link];
-    route.mtu = std::min(route.mtu, link.mtu);
+    route.mtu = std::min(route.mtu, paths_.is_narrow(tree[at]->link) ? kLeastMtu : link.mtu);
     if (!link.removed) route.capacity = std::min(route.capacity, link.capacity);
   }
   std::ranges::reverse(route.ports);

@@ -82,7 +82,7 @@ void Courier::on_parcel(LocalTime now, PortId port, const wire::Parcel& parcel) 
   const PortId onward = rest && !rest->empty() ? static_cast<std::uint8_t>(rest->front()) : kMaxPorts;
   if (self.role != Role::router || onward >= self.ports.size()) {
     ++counts_.refused;
-  } else if (paths_.link_up(self.ports[onward].link)) {
+  } else if (paths_.link_up(self.ports[onward].link) || paths_.is_narrow(self.ports[onward].link)) {
     ++counts_.relayed;
     load(onward, parcel);
   }

@@ -36,8 +36,8 @@ constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change 
 // down or call for more hellos.
 std::uint64_t digest_of(ProcessId origin, const auto& state) {
   if (state.version == 0) return 0;
-  const bool usual = state.down == 0 && !state.drained;
-  const std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained));
+  const bool usual = state.down == 0 && !state.drained && state.narrow == 0;
+  const std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained, state.narrow));
   const auto all = std::tie(origin, state.version, state.down, state.drained, state.strain,
                             state.measured_ports, state.figures);
   const std::pair lean(state.lean.captures_late.count(), state.lean.outputs_early.count());
@@ -292,7 +292,8 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
                    static_cast<Strain>(std::min(state.strain(), static_cast<std::uint32_t>(Strain::swamped))),
                    state.measured_ports(),
                    {state.figures().begin(), state.figures().end()},
-                   {state.captures_late_us() * 1us, state.outputs_early_us() * 1us}};
+                   {state.captures_late_us() * 1us, state.outputs_early_us() * 1us},
+state.narrow()};
   if (state.origin() >= kMaxProcesses || !is_credible(news)) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
   if (news > states_[state.origin()]) return adopt(state.origin(), news, ~port_bit(port));
@@ -311,7 +312,7 @@ void LinkStates::adopt(ProcessId origin, const State& state, PortMask tell) {
     map_untold_ = true;
     if (origin < plant_->processes.size()) tell_paths_of_measurements(origin);
   }
-  if (old.down == state.down && old.drained == state.drained) return;
+  if (old.down == state.down && old.drained == state.drained && old.narrow == state.narrow) return;
   map_untold_ = true;
   if (origin >= plant_->processes.size()) return;
   paths_.set_drained(origin, state.drained);
@@ -327,7 +328,11 @@ void LinkStates::judge_links(ProcessId origin) {
   const std::vector<Port>& ports = plant_->processes[origin].ports;
   for (PortId id = 0; id < ports.size(); ++id) {
     const Port& port = ports[id];
-    paths_.set_link_up(port.link, !says_down(origin, id) && !says_down(port.peer, port.peer_port));
+    const bool up = !says_down(origin, id) && !says_down(port.peer, port.peer_port);
+    const bool narrow = (states_[origin].narrow & port_bit(id)) != 0 ||
+                        (states_[port.peer].narrow & port_bit(port.peer_port)) != 0;
+    paths_.set_link_up(port.link, up && !narrow);
+    paths_.set_narrow(port.link, up && narrow);
   }
 }
 
@@ -358,7 +363,7 @@ void LinkStates::set_strain(Strain strain) { set_own(&State::strain, strain); }
 
 void LinkStates::set_measurements(const LinkMeter& meter) {
   const State& old = states_[self_];
-  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean)};
+  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean), old.narrow};
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const WayFigures way = meter.way_in(port).value_or(way_of(old, port));
     if (way == WayFigures{}) continue;
@@ -380,7 +385,7 @@ void LinkStates::tell_paths_of_strains() {
   paths_.set_strains(std::move(strains));
 }
 
-PortMask LinkStates::poll(LocalTime now) {
+PortMask LinkStates::poll(LocalTime now, PortMask narrow) {
   // A leap of this process's own oscillator says nothing of its neighbours.
   if (const Nanos gap = now - std::exchange(polled_, now); gap > 3 * kHelloInterval / 2 || gap < 0ns) {
     for (PortId port = 0; port < neighbours_.size(); ++port) {
@@ -421,6 +426,7 @@ PortMask LinkStates::poll(LocalTime now) {
   }
   down = (down | left_ | held_) ^ added_;
   set_own(&State::down, down);
+  set_own(&State::narrow, narrow);
   // On a full host every process speaks up at once, and each piece of news must not cost a pass over the
   // flows.
   if (strains_changed_ && abs(now - strains_told_) >= std::max(kHelloInterval, strain_pause())) {
@@ -445,6 +451,7 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
   state.set_origin(origin);
   state.set_version(states_[origin].version);
   state.set_down(states_[origin].down);
+  state.set_narrow(states_[origin].narrow);
   state.set_drained(states_[origin].drained);
   state.set_strain(static_cast<std::uint32_t>(states_[origin].strain));
   state.set_measured_ports(states_[origin].measured_ports);
@@ -454,7 +461,7 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
 }
 
 void LinkStates::tell(PortId port, std::span<const ProcessId> origins, std::uint64_t briefing) {
-  constexpr std::size_t kStateBytes = 60;  // at most, without its links' figures
+  constexpr std::size_t kStateBytes = 72;  // at most, without its links' figures
   constexpr std::size_t kFigureBytes = 3;  // at most, over a way's six
   if (trunks_.ties().has(port)) return;
   std::size_t used = 0;

@@ -54,7 +54,7 @@ class LinkStates {
   void set_measurements(const LinkMeter& meter);  // likewise, for each figure that it does not have yet
 
   // Judges the process's own links and floods what has changed. Returns the ports that have fallen silent.
-  PortMask poll(LocalTime now);
+  PortMask poll(LocalTime now, PortMask narrow = 0);
 
  private:
   struct State {
@@ -65,6 +65,7 @@ class LinkStates {
     PortMask measured_ports = 0;
     std::vector<std::int32_t> figures;  // as on the wire
     Lean lean;
+    PortMask narrow = 0;
 
     auto operator<=>(const State&) const = default;
   };

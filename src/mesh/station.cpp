@@ -29,6 +29,7 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       paths_(plant),
       trunks_(plant, self, io, now),
       link_states_(plant, self, paths_, trunks_, now),
+      size_probes_(plant, self, trunks_),
       courier_(plant, self, paths_, trunks_, now),
       joins_(plant, self, paths_, trunks_),
       forwarder_(plant, self, paths_, trunks_, joins_, now),
@@ -63,6 +64,7 @@ void Station::take_edition(LocalTime now, const Plant& plant) {
   paths_.take_edition(plant);
   trunks_.take_edition(plant, self_);
   link_states_.take_edition(now, plant);
+  size_probes_.take_edition(plant);
   courier_.take_edition(plant);
   joins_.take_edition(plant);
   forwarder_.take_edition(now, plant);
@@ -115,8 +117,10 @@ bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
   if (ties.has(port)) ties.translate(port, message_, forwarder_.joined_by(port));
   // Its sequence number must not make a join or hello that it has overtaken look stale.
   for (const wire::Parcel& parcel : message_.parcels()) courier_.on_parcel(now, port, parcel);
-  if (!message_.parcels().empty()) return true;
+  if (!message_.padding().empty()) size_probes_.on_probe(port);
+  if (!message_.parcels().empty() || !message_.padding().empty()) return true;
   if (message_.has_hello()) {
+    size_probes_.on_hello(port, message_.hello());
     link_states_.on_hello(now, port, message_.hello());
     slots_.on_hello(now, port, message_.hello());
     meter_.on_hello(now, port, message_.hello());
@@ -225,7 +229,7 @@ void Station::forget_early(LocalTime now) {
 
 void Station::watch_links(LocalTime now) {
   forwarder_.expire(now);
-  for (PortMask silent = link_states_.poll(now); silent != 0; silent &= silent - 1) {
+  for (PortMask silent = link_states_.poll(now, size_probes_.narrow()); silent != 0; silent &= silent - 1) {
     forwarder_.drop_subscriptions(std::countr_zero(silent));
   }
   joins_.follow_paths([&](StreamId stream) { return forwarder_.resume(now, stream); });
@@ -250,6 +254,7 @@ void Station::watch_links(LocalTime now) {
     meter_.fill(*message_.mutable_hello());
     message_.mutable_hello()->set_live_datagrams(trunks_.live(port).datagrams());
     joins_.restate(port, *message_.mutable_hello());
+    size_probes_.send_ahead_of(now, port, *message_.mutable_hello());
     trunks_.send(port, Lane::live, message_);
     trunks_.send_spans(port);
   }

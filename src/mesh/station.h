@@ -8,6 +8,7 @@
 #include "mesh/hurries.h"
 #include "mesh/link_states.h"
 #include "mesh/queue_watch.h"
+#include "mesh/size_probes.h"
 #include "mesh/slots.h"
 #include "mesh/strain_gauge.h"
 
@@ -141,6 +142,7 @@ class Station : public Machine {
   Paths paths_;
   Trunks trunks_;
   LinkStates link_states_;
+  SizeProbes size_probes_;
   Courier courier_;
   Joins joins_;
   Forwarder forwarder_;

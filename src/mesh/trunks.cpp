@@ -32,7 +32,8 @@ void Trunks::take_edition(const Plant& plant, ProcessId self) {
 
 std::size_t Trunks::control_room(PortId port) const {
   constexpr std::size_t kFixedFields = 96;
-  return datagram_bytes_[port] - wire::kControlSpare - kFixedFields - Kinship::kBytes -
+  const std::size_t datagram = (small_ & port_bit(port)) != 0 ? kLeastMtu - wire::kIpAndUdpBytes : datagram_bytes_[port];
+  return datagram - wire::kControlSpare - kFixedFields - Kinship::kBytes -
          (ties_.has(port) ? TieLines::kBytes : 0);
 }
 
@@ -45,6 +46,17 @@ void Trunks::send(PortId port, Lane lane, wire::TrunkMessage& message) {
   message.SerializeWithCachedSizesToArray(&control_[wire::kKindBytes]);
   io_.send_trunk(port, lane, {control_, control_.size()});
   message.Clear();
+}
+
+// It leaves no room for a seal: a dialled link's cipher vouches for it, and a plant with none has no key.
+void Trunks::send_full_size(PortId port) {
+  wire::TrunkMessage message;
+  message.set_sequence(sequence_ + 1);
+  kinship_.sign(port, message);
+  if (ties_.has(port)) ties_.sign(port, message);
+  message.mutable_padding()->resize(datagram_bytes_[port]);
+  message.mutable_padding()->resize(2 * datagram_bytes_[port] - wire::kKindBytes - message.ByteSizeLong());
+  send(port, Lane::live, message);
 }
 
 void Trunks::send_spans(PortId port) {

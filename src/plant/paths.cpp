@@ -59,6 +59,10 @@ void Paths::set_link_up(LinkId link, bool up) {
   via_hops_.clear();
 }
 
+void Paths::set_narrow(LinkId link, bool narrow) {
+  if (narrow ? narrow_.insert(link).second : narrow_.erase(link) != 0) ++control_changes_;
+}
+
 void Paths::set_drained(ProcessId process, bool drained) {
   if (plant_->processes[process].role != Role::router || (forwards_[process] == 0) == drained) return;
   forwards_[process] = drained ? 0 : 1;

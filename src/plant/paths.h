@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -44,6 +45,10 @@ class Paths {
 
   bool link_up(LinkId link) const { return up_[link]; }
   void set_link_up(LinkId link, bool up);
+
+  // Such a link drops full-size packets, so it is down. But control crosses it in packets of kLeastMtu.
+  bool is_narrow(LinkId link) const { return narrow_.contains(link); }
+  void set_narrow(LinkId link, bool narrow);
 
   // A drained router keeps its links, for clocks and control, but no path passes through it.
   void set_drained(ProcessId process, bool drained);
@@ -131,6 +136,7 @@ class Paths {
 
   const Plant* plant_ = nullptr;
   std::vector<bool> up_;
+  std::set<LinkId> narrow_;
   std::vector<PlaneSet> usable_;        // by link
   std::vector<std::uint8_t> forwards_;  // by process
   std::vector<std::uint8_t> remote_;    // likewise

@@ -70,6 +70,8 @@ struct LinkTiming {
   bool operator==(const LinkTiming&) const = default;
 };
 
+inline constexpr std::uint32_t kLeastMtu = 576;  // which every IPv4 host takes
+
 struct Link {
   ProcessId a = 0;
   ProcessId b = 0;

@@ -116,7 +116,7 @@ Link read_link(const Fields& entry, const Plant& plant, SeededDraws draws) {
   Link link{.planes = read_planes(entry),
             .media = entry.flag("media", true),
             .capacity = entry.has("capacity") ? entry.parsed("capacity", parse_bit_rate) : 10'000'000'000,
-            .mtu = entry.integer("mtu", 576, 60'000, 1500),
+            .mtu = entry.integer("mtu", kLeastMtu, 60'000, 1500),
             .max_asymmetry = entry.duration("max_asymmetry", 0s, 1s, 1us),
             .asymmetry_stated = entry.has("max_asymmetry"),
             .ptp_aware = entry.flag("ptp_aware", true)};

@@ -4,7 +4,7 @@ import type { Alarm } from "./alarms";
 export interface Host {
   name: string;
   status: "uninvited" | "invited" | "expired" | "joined" | "revoked";
-  lines: { plane: string; status: "up" | "down" | "unknown" }[];
+  lines: { plane: string; status: "up" | "narrow" | "down" | "unknown" }[];
 }
 
 const isUp = ({ status }: Host["lines"][number]) => status === "up";

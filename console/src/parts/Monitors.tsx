@@ -70,6 +70,15 @@ function Meters({ glimpse }: { glimpse?: Glimpse }): React.JSX.Element {
   );
 }
 
+/** A source's loudest channel. */
+export function Peak({ decibels }: { decibels: number }): React.JSX.Element {
+  return (
+    <div className="peak" title={`${decibels} dBFS`}>
+      <i style={{ transform: `scaleX(${Math.max(0, 1 + decibels / METER_RANGE_DB)})` }} />
+    </div>
+  );
+}
+
 function Monitor({
   destination,
   sighting,

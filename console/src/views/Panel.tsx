@@ -7,7 +7,7 @@ import { useFinder } from "../parts/Finder";
 import { Grid, type Gesture } from "../parts/Grid";
 import { classes, useKeys, useSession } from "../parts/hooks";
 import { LockButton } from "../parts/Locks";
-import { Monitors } from "../parts/Monitors";
+import { Monitors, Peak } from "../parts/Monitors";
 import { Shape } from "../parts/Shape";
 import { PresetPane } from "./PresetPane";
 
@@ -121,6 +121,9 @@ function SourceTile({ source, playing }: { source: Source; playing: boolean }): 
   const { feed, replicas } = useSession();
   const barred = !replicas.operator.mayTake(source.name);
   const presence = feed.snapshot?.presence(source.id) ?? "unknown";
+  const said = presence === "unknown" ? undefined : feed.snapshot?.reply;
+  const alarm = said?.content_alarms?.[source.id];
+  const peak = said?.peaks?.[source.id];
   return (
     <div
       className={classes("tile", playing && "playing", barred && "forbidden")}
@@ -128,11 +131,14 @@ function SourceTile({ source, playing }: { source: Source; playing: boolean }): 
       title={`${source.name}\n${source.label}${barred ? "\nYou may not take this." : ""}`}
     >
       <div>
-        <Shape status={PRESENCE_SHAPES[presence]} />
+        <Shape status={alarm ? "degraded" : PRESENCE_SHAPES[presence]} />
         <b>{source.name}</b>
       </div>
       {source.label !== source.name && <small>{source.label}</small>}
-      <span>{presence === "present" ? source.site : `signal ${presence}`}</span>
+      <span title={alarm}>
+        {presence === "present" ? (alarm?.match(/\w+(?=;|$)/g)?.join(", ") ?? source.site) : `signal ${presence}`}
+      </span>
+      {peak !== undefined && <Peak decibels={peak} />}
     </div>
   );
 }

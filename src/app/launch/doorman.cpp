@@ -55,12 +55,16 @@ void Doorman::tick() {
   };
   if (std::ranges::none_of(plant->processes[with_.self].ports, is_dialled)) return;
   with_.loop.post([this](LocalTime) {
-    boost::asio::post(with_.context,
-                      [this, lines = with_.loop.lines().standings(runtime::true_now())] { exchange(lines); });
+    const auto lines = with_.loop.lines().standings(runtime::true_now());
+    std::set<LinkId> narrow;
+    for (const auto& [link, up, peer] : lines) {
+      if (with_.paths.is_narrow(link)) narrow.insert(link);
+    }
+    boost::asio::post(with_.context, [this, lines, narrow] { exchange(lines, narrow); });
   });
 }
 
-void Doorman::exchange(const std::vector<runtime::Lines::Standing>& lines) {
+void Doorman::exchange(const std::vector<runtime::Lines::Standing>& lines, const std::set<LinkId>& narrow) {
   const std::shared_ptr<const Plant> plant = with_.editions.latest();
   pb::HostRoster own = roster_.get().all();
   own.set_hub(plant->processes[with_.self].name);
@@ -68,6 +72,7 @@ void Doorman::exchange(const std::vector<runtime::Lines::Standing>& lines) {
     pb::HostRoster::Line& line = *own.add_lines();
     line.set_link(link);
     line.set_up(up);
+    line.set_narrow(narrow.contains(link));
     if (peer) line.set_from(peer->text());
   }
   for (const ProcessId id : plant->replicas) {

@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "app/launch/kept_roster.h"
+#include "plant/paths.h"
 #include "host/runtime/loop.h"
 #include "web/editions/editions.h"
 #include "web/http/client.h"
@@ -23,6 +24,7 @@ class Doorman {
     std::function<std::string(ProcessId)> url_of;
     http::Access access;
     std::string link_key;
+    const Paths& paths;  // the machine's, for its thread alone
   };
 
   Doorman(KeptRoster roster, Surroundings with);
@@ -34,7 +36,7 @@ class Doorman {
   };
 
   void tick();
-  void exchange(const std::vector<runtime::Lines::Standing>& lines);
+  void exchange(const std::vector<runtime::Lines::Standing>& lines, const std::set<LinkId>& narrow);
   void give_secrets();
   pb::VisitReply answer(const runtime::Lines::Visit& visit);
   pb::VisitReply redeem(const std::string& host, const std::string& claim);

@@ -1,5 +1,6 @@
 #include "app/launch/hosts_api.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -113,6 +114,23 @@ class HostsDesk {
     return {.body = answer.SerializeAsString(), .content_type = "application/x-protobuf"};
   }
 
+  std::string save() {
+    const std::lock_guard lock(mutex);
+    return absl::Base64Escape(roster_.get().all().SerializeAsString());
+  }
+
+  // Of two entries the later holds, so an old backup undoes no revocation that any replica or hub still has.
+  std::function<void()> read(std::string_view text) {
+    std::string bytes;
+    pb::HostRoster saved;
+    if (!absl::Base64Unescape(std::string(text), &bytes) || !saved.ParseFromString(bytes))
+      throw api::BadRequest("the backup's \"hosts\" is damaged");
+    return [this, saved] {
+      const std::lock_guard lock(mutex);
+      roster_.merge(saved);
+    };
+  }
+
   std::mutex mutex;
 
  private:
@@ -163,7 +181,7 @@ class HostsDesk {
     };
     json.open('{').key("hub").text(plant.processes[link.b].name).key("dial").text(link.dial);
     json.key("plane").plain(link.planes.red == link.planes.blue ? "both" : link.planes.red ? "red" : "blue");
-    json.key("status").plain(!known ? "unknown" : line->up() ? "up" : "down");
+    json.key("status").plain(!known ? "unknown" : !line->up() ? "down" : line->narrow() ? "narrow" : "up");
     if (known && !line->from().empty()) json.key("from").text(line->from());
     json.key("hub_told")
         .flag(entry.version() == 0 || std::ranges::any_of(report.roster.entries(), is_current));
@@ -177,9 +195,9 @@ class HostsDesk {
 
 }  // namespace
 
-AddRoutes hosts_api(KeptRoster roster, std::string link_key) {
+HostsApi hosts_api(KeptRoster roster, std::string link_key) {
   const auto desk = std::make_shared<HostsDesk>(std::move(roster), std::move(link_key));
-  return [desk](api::Router& router, const Plant& plant) {
+  const auto add_routes = [desk](api::Router& router, const Plant& plant) {
     const auto add = [&](const char* method, const std::string& path, auto action) {
       router.add({method, path}, [desk, &plant, action](const api::Call& call, const web::Reply& reply) {
         std::unique_lock lock(desk->mutex);
@@ -193,6 +211,7 @@ AddRoutes hosts_api(KeptRoster roster, std::string link_key) {
     add("POST", fmt::format("{}/{{name}}/invitation", kAdminHostsPath), &HostsDesk::invite);
     add("DELETE", fmt::format("{}/{{name}}", kAdminHostsPath), &HostsDesk::revoke);
   };
+  return {add_routes, {std::bind_front(&HostsDesk::save, desk), std::bind_front(&HostsDesk::read, desk)}};
 }
 
 }  // namespace fabric::launch

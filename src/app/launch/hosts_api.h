@@ -3,13 +3,16 @@
 
 #include "app/launch/kept_roster.h"
 #include "plant/plant.h"
-#include "web/api/router.h"
+#include "web/api/handlers.h"
 
 namespace fabric::launch {
 
-using AddRoutes = std::function<void(api::Router&, const Plant&)>;
+struct HostsApi {
+  std::function<void(api::Router&, const Plant&)> add_routes;
+  api::KeptHosts kept;
+};
 
 // `link_key` is empty in a plant without credentials, which can invite nobody.
-AddRoutes hosts_api(KeptRoster roster, std::string link_key);
+HostsApi hosts_api(KeptRoster roster, std::string link_key);
 
 }  // namespace fabric::launch

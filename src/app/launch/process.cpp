@@ -265,6 +265,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
       .vet = [&](const Plant& now,
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
   const std::string link_key = credentials ? credentials->link_key() : "";
+  const HostsApi hosts = disk ? hosts_api({options.plant.dir, options.name}, link_key) : HostsApi{};
   const RunningRole role = start_role(
       plant, self, loop, loop.now(),
       {.storage = disk ? &*disk : nullptr,
@@ -279,7 +280,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
        .round_trips = round_trip_disk(options.plant.dir, options.name, loop),
        .aired = aired_disk(options.plant.dir / "aired" / options.name,
                            node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop),
-       .add_routes = disk ? hosts_api({options.plant.dir, options.name}, link_key) : nullptr,
+       .add_routes = hosts.add_routes,
+.hosts = hosts.kept,
        .other_regions = region_transport(plant, options.plant.base_port, credentials, worker.context())});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
@@ -301,7 +303,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   if (credentials && options.role == Role::router) {
     doorman.emplace(KeptRoster(options.plant.dir, options.name),
                     Doorman::Surroundings{self, loop, worker.context(), *role.editions, url_of,
-                                          access_as(security::Rank::admin, credentials), link_key});
+                                          access_as(security::Rank::admin, credentials), link_key, dynamic_cast<Station&>(*role.machine).paths()});
   }
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);

@@ -71,12 +71,13 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
       [self, &io, &replica,
        editor = editions::Editor{replica.registry().wake(now), *role.editions, *notice, options.hooks},
        threads = options.web_context != nullptr, url_of = options.url_of, in_background = worker->poster(),
-       add_routes = options.add_routes, other_regions = options.other_regions,
+       add_routes = options.add_routes, hosts = options.hosts, other_regions = options.other_regions,
        relay = api::Relay{options.web_context, options.as_admin}](const Plant& edition) {
         api::ProcessView view = view_of(edition, self, io, replica);
         view.threads = threads;
         view.url_of = url_of;
         view.sender_on_air = editions::sender_on_air;
+        view.hosts = hosts;
         view.in_background = in_background;
         api::Router routes =
             api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {

@@ -9,6 +9,7 @@
 #include "control/users.h"
 #include "node/agent/aired_disk.h"
 #include "registry/as_run/storage.h"
+#include "web/api/handlers.h"
 #include "web/editions/editions.h"
 #include "web/http/client.h"
 #include "web/nmos_node/staged_file.h"
@@ -44,6 +45,7 @@ struct RoleOptions {
   clock::RoundTripDisk round_trips;
   AiredDisk aired;                                                  // of a node
   std::function<void(api::Router&, const Plant&)> add_routes = {};  // to a replica's API, for each edition
+  api::KeptHosts hosts = {};
   regions::Transport other_regions = {};                            // of a replica, in a plant with regions
 };
 

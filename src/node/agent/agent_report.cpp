@@ -69,6 +69,7 @@ void Agent::send_holdings(ProcessId to, const pb::AskHoldings& asked) {
   for (const Crosspoint& each : crosspoints_) {
     if (each.active() != nullptr) encode(each.id(), each.timeline(), *holdings.add_timelines());
   }
+  if (const UsersPtr users = contacts_.users()->get()) *holdings.mutable_users() = *users;
   headings_.write(crosspoints_, settings_, *holdings.mutable_salvos());
   new_frames_.write(*holdings.mutable_new_frames());
   channel_.send(to, message);

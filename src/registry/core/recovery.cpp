@@ -318,6 +318,10 @@ log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Resto
     if (restored->locks) restore_locks(state, *restored);
   }
   doubt_inputs(state, context.time());
+  for (const auto& [process, of] : context.gleanings.all()) {
+    // One that dials in is trusted with no say in who may switch.
+    if (of.holdings && !context.plant.processes[process].dials) state.restore_users(of.holdings->users(), context.time());
+  }
   state.restore_users(restored != nullptr ? restored->users : pb::Users(), context.time());
 
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.

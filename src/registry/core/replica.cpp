@@ -224,6 +224,8 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
   latest[context.self].silent = silent_nodes(context);
   std::vector<LinkId> links_down = present(context.shared_plant->links);
   std::erase_if(links_down, std::bind_front(&Paths::link_up, &paths_));
+  std::vector<LinkId> links_narrow;
+  std::ranges::copy_if(links_down, std::back_inserter(links_narrow), std::bind_front(&Paths::is_narrow, &paths_));
   status_ = std::make_shared<const StatusSnapshot>(
       *context.shared_plant,
       StatusSnapshot::Contents{
@@ -249,6 +251,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .strains = paths_.strains(),
           .measured = paths_.measurements(),
           .links_down = std::move(links_down),
+          .links_narrow = std::move(links_narrow),
           .stalls = longest_stalls(context),
           .overbooked = overbooking_.links(),
           .unadopted = context.unadopted(),

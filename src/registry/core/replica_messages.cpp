@@ -5,6 +5,7 @@
 #include "control/timing.h"
 #include "registry/as_run/recorder.h"
 #include "registry/core/replica.h"
+#include "registry/core/revoker.h"
 #include "registry/core/venue_limits.h"
 
 namespace fabric::registry {
@@ -152,6 +153,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   if (has_quorum && context.annex != nullptr) context.annex->tell_groups(from, *answer.mutable_grant());
   answer.mutable_grant()->set_nothing_stored(has_quorum && publisher_.has_nothing_for(from));
   context.channel.send(from, answer);
+  if (has_quorum && leader_.active()) revoke_again(context, from, report, tracker);
   if (!has_quorum || has_lost(decode(report.era()), report.revision(), report.sitting())) return;
   if (report.revision() > 0 || !report.locked() || context.plant.processes[from].destinations.empty())
     return publisher_.catch_up(from, report);

@@ -130,6 +130,7 @@ class StatusSnapshot {
     std::vector<Strain> strains;  // by process, or none
     Measurements measured;
     std::vector<LinkId> links_down;
+    std::vector<LinkId> links_narrow;  // of those
     std::vector<Nanos> stalls;  // by process, or none: the longest that each keeps having
     std::shared_ptr<const OverbookedLinks> overbooked = std::make_shared<OverbookedLinks>();
     std::vector<ProcessId> unadopted;  // the nodes of that standing

@@ -152,7 +152,7 @@ void write_route(JsonText& json, const Names& names, DestinationId id, std::span
 }
 
 web::Response write_backup(const Names& names, const StatusSnapshot& status,
-                           const std::vector<SettingPtr>& settings) {
+                           const std::vector<SettingPtr>& settings, std::string_view hosts) {
   const Plant& plant = names.plant();
   JsonText json;
   json.open('{').key("fabric_backup").number(kFormat).key("plant").text(plant.name);
@@ -173,6 +173,7 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
   }
   if (const pb::Users& users = *status.contents().users; !users.users().empty())
     write_users(json.key("users"), users, true, status.time());
+  if (!hosts.empty()) json.key("hosts").text(hosts);
   return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
 }
 
@@ -215,6 +216,7 @@ Backup read_backup(std::string_view body, const Names& names) {
   if (const auto* saved = object->if_contains("saved"))
     backup.rest.library = read_library(*saved, backup.rest.settings.value_or(std::vector<pb::Setting>()));
   if (const auto* users = object->if_contains("users")) backup.rest.users = read_users(*users);
+  if (const auto* hosts = object->if_contains("hosts")) backup.hosts = Field(*hosts, "hosts").text();
   if (const auto* given = object->if_contains("panel_numbers")) {
     const Field numbers(*given, "panel_numbers");
     backup.rest.numbered = {read_numbered(numbers["sources"]), read_numbered(numbers["destinations"])};

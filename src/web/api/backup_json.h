@@ -16,13 +16,14 @@ struct Backup {
   std::vector<std::string> skipped;   // why, for each route that this plant cannot play
   registry::Restored rest;            // its locks, saved salvos and settings
   std::vector<std::string> may_lose;  // of third-party receivers
+  std::string hosts;  // see KeptHosts
 };
 
 // It states the whole destination, so a level that its `source` lacks is one with nothing routed.
 void write_route(JsonText& json, const Names& names, DestinationId id, std::span<const FlowId> flows);
 
 web::Response write_backup(const Names& names, const StatusSnapshot& status,
-                           const std::vector<SettingPtr>& settings);
+                           const std::vector<SettingPtr>& settings, std::string_view hosts = {});
 
 // Throws BadRequest unless it is a whole backup.
 Backup read_backup(std::string_view body, const Names& names);

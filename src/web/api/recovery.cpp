@@ -39,12 +39,13 @@ struct Plan {
   registry::Salvaged held;  // before
   bool override_locks = false;
   PlantTime decided;
+  std::function<void()> restore_hosts;
 };
 
 class Recovery : public std::enable_shared_from_this<Recovery> {
  public:
   Recovery(const ProcessView& process, Registry& registry, std::shared_ptr<const Names> names)
-      : io_(process.io), url_of_(process.url_of), registry_(registry), names_(std::move(names)) {}
+      : io_(process.io), url_of_(process.url_of), hosts_(process.hosts), registry_(registry), names_(std::move(names)) {}
 
   void show_log(const Call&, web::Reply reply) {
     io_.post([self = shared_from_this(), reply = std::move(reply)](LocalTime) {
@@ -60,7 +61,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       if (auto refusal = unless_known(*status, status->contents().unadopted))
         return reply(web::Ready{std::move(*refusal)});
       reply([self, status = std::move(status), settings = self->all_settings()] {
-        return write_backup(*self->names_, *status, settings);
+        return write_backup(*self->names_, *status, settings, self->hosts_.save ? self->hosts_.save() : "");
       });
     });
   }
@@ -71,6 +72,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   void restore(const Call& call, web::Reply reply) {
     Plan plan{read_backup(call.request.body, *names_), call.find("confirm"), std::move(reply)};
+    if (hosts_.read && !plan.backup->hosts.empty()) plan.restore_hosts = hosts_.read(plan.backup->hosts);
     plan.override_locks = read_query_flag(call, "override");
     plan.backup->rest.who = who_asks(call.request);
     begin(call, std::move(plan));
@@ -151,6 +153,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   void decide(LocalTime now, const std::shared_ptr<Plan>& plan) {
     const auto answer = [self = shared_from_this(), plan](std::string_view outcome, int status) {
       plan->reply([self, plan, outcome, status, after = self->registry_.log().status()] {
+        if (plan->restore_hosts) plan->restore_hosts();  // here, since it writes to the disk
         return self->write_plan(*plan, after, outcome).finish(status);
       });
     };
@@ -257,6 +260,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   Io& io_;
   std::function<std::string(ProcessId)> url_of_;
+  KeptHosts hosts_;
   Registry& registry_;
   std::shared_ptr<const Names> names_;
 };

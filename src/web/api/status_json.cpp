@@ -217,8 +217,10 @@ void write_process(JsonText& json, const Plant& plant, ProcessId id, const Statu
   const ProcessStatus row = status.process(id);
   json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
   json.key("site").text(process.site).key("status").plain(process_word(status, id));
-  if (status.is_isolated(id))
-    json.key("reason").plain("no link for media joins it to the plant: see its neighbours' logs");
+  const auto is_narrow = [&](const Port& port) { return std::ranges::count(status.contents().links_narrow, port.link) != 0; };
+  if (status.is_isolated(id)) {
+    json.key("reason").plain(std::ranges::any_of(process.ports, is_narrow) ? "its line drops full-size packets: give that link a lower mtu" : "no link for media joins it to the plant: see its neighbours' logs");
+  }
   if (plant.region) json.key("region").text(plant.region->name());
   if (process.role == Role::registry) json.key("leader").flag(row.leader);
   if (!row.version.empty()) json.key("version").text(row.version);

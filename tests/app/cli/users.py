@@ -201,11 +201,11 @@ class Users(unittest.TestCase):
         self.fabric("sam", 0, "lock", "speaker", "--reason", "mine")
         self.assertIn("may not switch", self.fabric("sam", 4, "lock", "tannoy", "--reason", "mine"))
 
-    def test_known_issue_a_refused_take_uses_up_its_id(self) -> None:
+    def test_a_refused_take_leaves_its_id_free(self) -> None:
         take = ("take", "mon1", "cam2", "--id", "kick-off")
         self.fabric("sam", 4, *take)
-        with self.assertRaisesRegex(AssertionError, "sam may not switch"):
-            self.fabric("ada", 0, *take)
+        self.assertIn("sam may not switch", self.fabric("sam", 4, *take))
+        self.fabric("ada", 0, *take)
 
     def test_a_revocation_reaches_every_process_and_outlasts_a_restore(self) -> None:
         backup = self.folder / "backup.json"

@@ -1,0 +1,92 @@
+#include "gateway/steady_sink.h"
+
+#include <cstring>
+
+#include "gateway/times.h"
+
+namespace fabric::gateway {
+namespace {
+
+Frame black_picture(const Format& format) {
+  Frame picture = new_frame();
+  picture->width = static_cast<int>(format.width);
+  picture->height = static_cast<int>(format.height);
+  picture->format = AV_PIX_FMT_YUV420P;
+  av_checked(av_frame_get_buffer(picture.get(), 0), "cannot hold a picture");
+  for (int plane = 0; plane < 3; ++plane) {
+    const std::size_t rows = plane == 0 ? format.height : (format.height + 1) / 2;
+    std::memset(picture->data[plane], plane == 0 ? 16 : 128, rows * picture->linesize[plane]);
+  }
+  return picture;
+}
+
+}  // namespace
+
+SteadySink::SteadySink(std::unique_ptr<Sink> sink, const Format& picture, std::vector<std::size_t> channels,
+                       std::function<FrameNumber()> now)
+    : sink_(std::move(sink)),
+      rate_(picture.rate),
+      channels_(std::move(channels)),
+      now_(std::move(now)),
+      black_(black_picture(picture)),
+      sound_(channels_.size()),
+      trail_(kLongestHold / frame_period(rate_)) {}
+
+void SteadySink::note_input(Stream& stream, FrameNumber frame) {
+  stream.idle = 0;
+  stream.trail = trail_ = now_() - frame;
+}
+
+// What comes for a time that has been filled is too late, unless the plant's time has gone back.
+void SteadySink::put_picture(FrameNumber number, const Frame& picture) {
+  const std::lock_guard lock(pictures_.mutex);
+  note_input(pictures_, number);
+  sends_black_ = false;
+  if (number.value < pictures_.next && pictures_.next - number.value < kFarJump / frame_period(rate_)) return;
+  pictures_.next = number.value + 1;
+  sink_->put_picture(number, picture);
+}
+
+void SteadySink::put_sound(std::size_t level, SampleNumber first, std::span<const float> sound) {
+  Stream& stream = sound_[level];
+  const std::lock_guard lock(stream.mutex);
+  note_input(stream, frame_of(first, rate_));
+  const auto samples = static_cast<std::int64_t>(sound.size() / channels_[level]);
+  std::int64_t filled = std::max<std::int64_t>(stream.next - first.value, 0);
+  if (filled > kFarJump / 1s * kSampleRate) filled = 0;
+  if (filled >= samples) return;
+  stream.next = first.value + samples;
+  sink_->put_sound(level, first + filled, sound.subspan(filled * channels_[level]));
+}
+
+// Silence is counted in calls and not in time, since after a stall of this process the input is only waiting
+// to be read. The filling stays that far behind, so an input that comes back on time loses nothing.
+std::optional<FrameNumber> SteadySink::fill_until(Stream& stream) const {
+  const std::int64_t patience = kFillAfter / frame_period(rate_) + 1;
+  if (++stream.idle <= patience) return std::nullopt;
+  return now_() - (stream.trail.value_or(trail_) + patience - 1);
+}
+
+void SteadySink::fill() {
+  const std::int64_t most = kLongestHold / frame_period(rate_) + 1;  // at once, or it would never catch up
+  for (std::size_t level = 0; level < sound_.size(); ++level) {
+    Stream& stream = sound_[level];
+    const std::lock_guard lock(stream.mutex);
+    const auto until = fill_until(stream);
+    if (!until) continue;
+    const std::int64_t end = first_sample(*until, rate_).value;
+    if (stream.next < first_sample(*until - most, rate_).value) stream.next = end;
+    if (stream.next >= end) continue;
+    const SampleNumber first{std::exchange(stream.next, end)};
+    sink_->put_sound(level, first, std::vector<float>((end - first.value) * channels_[level]));
+  }
+  // Pictures that are still being coded have not stopped, and must not hold up the sound.
+  const std::unique_lock lock(pictures_.mutex, std::try_to_lock);
+  const auto until = lock ? fill_until(pictures_) : std::nullopt;
+  if (!until) return;
+  sends_black_ = true;
+  if (pictures_.next < until->value - most) pictures_.next = until->value;
+  while (pictures_.next < until->value) sink_->put_picture(FrameNumber{pictures_.next++}, black_);
+}
+
+}  // namespace fabric::gateway
