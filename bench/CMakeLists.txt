@@ -7,6 +7,9 @@ target_compile_definitions(admission_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_
 add_executable(signal_bench signal_bench.cpp)
 target_link_libraries(signal_bench PRIVATE fabric_signal fabric_judge benchmark::benchmark_main)
 
+add_executable(content_bench content_bench.cpp)
+target_link_libraries(content_bench PRIVATE fabric_node benchmark::benchmark_main)
+
 add_executable(judge_bench judge_bench.cpp)
 target_link_libraries(judge_bench PRIVATE fabric_judge fabric_workload)
 target_compile_definitions(judge_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")

@@ -18,6 +18,7 @@ Each page records a design decision: the problem, the options with their figures
 - [What a calm match day costs against 0.6.0](calm-cost.md)
 - [Compressed pictures as opaque frames](compressed-pictures.md)
 - [Gateways](gateways.md)
+- [Fallbacks, and alarms for content](fallback.md)
 - [Running the remote match](remote-match.md)
 - [A process keeps its ports](kept-ports.md)
 - [Channel maps](channel-maps.md)

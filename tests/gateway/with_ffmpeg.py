@@ -177,6 +177,15 @@ class WithFfmpeg(unittest.TestCase):
         self.ffmpeg(f"{SIGNAL} -c:v libx265 -preset ultrafast -x265-params log-level=none -f mpegts {url}")
         self.check_lip_sync(f"srt://127.0.0.1:{self.way_out}")
 
+    def test_an_output_with_no_picture_sends_black(self) -> None:
+        self.start(outward=dict(destination="b", listen=self.way_out))
+        self.await_status("outward", reason="nobody has called")
+        watcher = self.ffmpeg(f"-analyzeduration 500000 -i srt://127.0.0.1:{self.way_out} -frames:v 100 "
+                              "-fps_mode passthrough -an -pix_fmt gray -f rawvideo seen")
+        self.await_status("outward", reason="no picture that it can decode is coming, so it sends black")
+        self.assertEqual(watcher.wait(60), 0)
+        self.assertEqual((self.dir / "seen").read_bytes(), bytes(100 * 128 * 72))
+
     def test_a_feed_that_is_joined_midway_plays_its_first_sound_track(self) -> None:
         self.start(inward=dict(listen=self.way_in, source="guest"),
                    outward=dict(destination="a", listen=self.way_out))

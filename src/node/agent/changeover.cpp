@@ -137,6 +137,7 @@ Changeover::Failure Changeover::note(Rank rank, FrameNumber frame, bool lost) {
     health.well_since = std::min(health.well_since.value_or(frame), frame);  // the time may have gone back
     return Failure::none;
   }
+  if (SABOTAGED("fallback-at-once")) return Failure::stopped;
   const int in_a_row = std::countr_one(health.lost);
   const bool is_fitful = std::popcount(health.lost) >= 2 * rule_.after + 2;
   if (in_a_row < rule_.after && !is_fitful) return Failure::none;

@@ -10,8 +10,9 @@
 namespace fabric::diagnosis {
 namespace {
 
-std::string loss_of(const Destination& destination, const std::string& cause) {
-  return fmt::format("\"{}\" would lose its output: {}", destination.name, cause);
+std::string loss_of(const Destination& destination, const Route& route, const std::string& cause) {
+  const bool is_fallback = std::ranges::count(destination.fallbacks, route) != 0;
+  return fmt::format("\"{}\" would lose {}: {}", destination.name, is_fallback ? "a fallback" : "its output", cause);
 }
 
 // Links that are up may still lose or delay packets, which only the destination's node can tell.
@@ -193,7 +194,7 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
           judged->empty() && plays
               ? left_on_failing_plane(*status.contents().observations[id], route, had, left)
               : *judged;
-      if (!cause.empty() && harm.objection.empty()) harm.objection = loss_of(plant.destinations[id], cause);
+      if (!cause.empty() && harm.objection.empty()) harm.objection = loss_of(plant.destinations[id], route, cause);
       loses = loses || !cause.empty();
       weakens = weakens || (had == PlaneSet{} && left != PlaneSet{});
     }
@@ -214,7 +215,7 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
       const auto cause = empty->admit(id, route).empty()
                              ? unless_muted(admit(id, route), *empty, after, id, route)
                              : if_mended(id, route);
-      if (cause && !cause->empty()) return loss_of(plant.destinations[id], *cause);
+      if (cause && !cause->empty()) return loss_of(plant.destinations[id], route, *cause);
     }
     return std::string();
   };

@@ -68,8 +68,11 @@ class Venue(unittest.TestCase):
         self.work = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.secrets = self.work / "secrets"
         subprocess.run([FABRIC, "credentials", PLANT, self.secrets], check=True)
-        where = ["--dir", self.work / "studio", "--credentials", self.secrets]
-        self.start(FABRIC, "up", PLANT, "--host", "studio", "--new-plant", *where)
+        self.start_studio(PLANT, "studio")
+
+    def start_studio(self, plant: Path, folder: str) -> None:
+        where = ["--dir", self.work / folder, "--credentials", self.secrets]
+        self.studio = self.start(FABRIC, "up", plant, "--host", "studio", "--new-plant", *where)
         wait_until(lambda: self.fabric("status", "pgm", "--check").returncode == 0, "the studio plays")
 
     def start(self, *argv: Any) -> "subprocess.Popen[bytes]":
@@ -189,6 +192,16 @@ class Venue(unittest.TestCase):
         shell("ip -n internet link set line1 up")
         self.await_lines("192.0.2.11", "192.0.2.13")
 
+        # Both lines drop full-size packets, one way and with no word.
+        shell("ip netns exec internet nft 'add table ip narrow; add chain ip narrow through "
+              "{ type filter hook forward priority 1; }; add rule ip narrow through "
+              "iifname wan ip length gt 1400 drop'")
+        self.await_lines("narrow", "narrow")
+        wait_until(lambda: "drops full-size" in self.fabric("status", "--nodes").stdout, "status says so")
+        self.assertEqual(self.fabric("status", "--nodes", "--check").returncode, 8)
+        shell("ip netns exec internet nft delete table ip narrow")
+        self.await_lines("192.0.2.11", "192.0.2.13")
+
         edited = self.work / "edited.toml"
         edited.write_text(PLANT.read_text().replace("cam{1..2}", "cam{1..3}"))
         wait_until(lambda: self.fabric("apply", edited, "--no-wait").returncode == 0, "the change is made")
@@ -210,6 +223,16 @@ class Venue(unittest.TestCase):
         truck.wait()
         self.join(self.invite())
         self.switch_to("cam2")
+
+        # The studio is built again, from nothing but its credentials and a backup.
+        backup = self.work / "backup.json"
+        self.assertEqual(self.fabric("backup", backup).returncode, 0)
+        self.studio.terminate()
+        self.studio.wait()
+        self.start_studio(edited, "rebuilt")
+        self.assertEqual(self.ask("hosts")[0]["status"], "uninvited")
+        wait_until(lambda: self.fabric("restore", backup, "--confirm").returncode == 0, "it is restored")
+        self.switch_to("cam1")
 
 
 if __name__ == "__main__":

@@ -259,6 +259,62 @@ TEST_F(Users, TheyOutlastAPowerCutAndASnapshot) {
   EXPECT_EQ(copy.users()->SerializeAsString(), status(leader())->contents().users->SerializeAsString());
 }
 
+TEST_F(Users, ARefusedTakeIsOnRecordAndLeavesItsIdToOthers) {
+  SalvoRequest refused = take_by("sam", "mon1", "cam2");
+  SalvoRequest allowed = take_by("ada", "mon1", "cam2");
+  refused.id = allowed.id = "kick-off";
+  EXPECT_EQ(submit(refused)->id, "kick-off");
+  EXPECT_TRUE(forbids(refused));
+  const auto now = status(leader());
+  const auto& records = now->contents().records;
+  EXPECT_TRUE(is_forbidden(records[records.end() - 1]->result));
+  EXPECT_TRUE(accepts(allowed));
+  EXPECT_EQ(after_a_while("mon1"), "cam2 cam2");
+}
+
+// One replica misses a revocation, and is then the only one left.
+class LostRevocation : public Users {
+ protected:
+  void recover_without_it() {
+    const ProcessId survivor = plant.replicas.back();
+    sim.kill(survivor, true);
+    run(2s);
+    ASSERT_EQ(submit(plant.replicas[0], by("admin", {}, ask::Revoke{"sam"}))->outcome, Outcome::accepted);
+    run(1s);
+    for (const ProcessId id : {plant.replicas[0], plant.replicas[1]}) sim.kill(id, true);
+    tap = [this](ProcessId from, ProcessId to, std::string_view) {
+      return are_heard || (plant.processes[from].role == Role::registry && plant.processes[to].role == Role::registry);
+    };
+    sim.start(survivor);
+    run(3s);
+    on(survivor, [=, this](LocalTime now) { registry(survivor).fetch_holdings(now); });
+    run(1s);
+    on(survivor, [=, this](LocalTime now) {
+      registry(survivor).start_epoch(now, nullptr, [](bool) {}, log::Beginning::forced);
+    });
+    run(50ms);
+  }
+  bool is_revoked() { return find_user(*status(plant.replicas.back())->contents().users, "sam")->revoked(); }
+
+  bool are_heard = true;
+};
+
+TEST_F(LostRevocation, ARecoveryKeepsWhatTheNodesKnow) {
+  recover_without_it();
+  EXPECT_TRUE(is_revoked());
+}
+
+TEST_F(LostRevocation, ItIsMadeAgainOnceAProcessThatKnowsIsHeard) {
+  are_heard = false;
+  recover_without_it();
+  run(1s);
+  EXPECT_FALSE(is_revoked());
+  are_heard = true;
+  run(2s);
+  EXPECT_TRUE(is_revoked());
+  EXPECT_FALSE(find_user(*status(plant.replicas.back())->contents().users, "ada")->revoked());
+}
+
 std::string enrol_person(UsersPtr& users, const std::string& name) {
   pb::User user;
   user.set_token_hash(hash_of_token(name));
