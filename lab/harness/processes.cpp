@@ -1,5 +1,6 @@
 #include "lab/harness/processes.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/syscall.h>
@@ -64,7 +65,8 @@ void PlantProcesses::launch(const RealOptions& options, std::uint64_t seed) {
   std::vector<std::string> argv{options.fabric, "up", options.plant_file, "--dir", dir_, "--test-signal"};
   argv.insert(argv.end(), {"--base-port", std::to_string(options.base_port), "--seed", std::to_string(seed)});
   if (plant_.region) argv.insert(argv.end(), {"--region", plant_.region->name()});
-  if (options.has_wan) argv.emplace_back("--no-shared-memory");  // which would pass it by
+  if (options.wan_links && !options.wan_links->empty())  // shared memory would pass it by
+    argv.insert(argv.end(), {"--udp-links", fmt::to_string(fmt::join(*options.wan_links, ","))});
   up_ = children_.start(kUp, argv, dir_ / "up.log");
 }
 
@@ -110,6 +112,7 @@ pid_t PlantProcesses::start_as_up_would(const std::string& name, const std::vect
 void PlantProcesses::kill(ProcessId process) {
   Child& child = processes_[process];
   if (child.pid == 0) return;
+  check_alone(process);
   cpu_of_the_dead_ += usage_of(child.pid).cpu_seconds;
   kill_and_wait(std::exchange(child.pid, 0));
   child.paused = false;
@@ -124,6 +127,7 @@ void PlantProcesses::kill_all() {
 void PlantProcesses::set_paused(ProcessId process, bool paused) {
   Child& child = processes_[process];
   if (child.pid == 0) return;
+  check_alone(process);
   ::kill(child.pid, paused ? SIGSTOP : SIGCONT);
   child.paused = paused;
 }
@@ -152,20 +156,31 @@ std::vector<ProcessId> PlantProcesses::crashed() const {
   return dead;
 }
 
+// The cards of a chassis share one.
+std::set<pid_t> PlantProcesses::pids() const {
+  std::set<pid_t> pids;
+  for (const Child& child : processes_) pids.insert(child.pid);
+  pids.erase(0);
+  return pids;
+}
+
+void PlantProcesses::check_alone(ProcessId process) const {
+  if (std::ranges::count(processes_, processes_[process].pid, &Child::pid) > 1)
+    throw std::invalid_argument(plant_.processes[process].name +
+                                " runs in a chassis, and cannot be stopped alone");
+}
+
 Usage PlantProcesses::usage() const {
   Usage total = usage_of(up_);
   total.cpu_seconds += cpu_of_the_dead_;
-  for (const Child& child : processes_) {
-    if (child.pid != 0) total += usage_of(child.pid);
-  }
+  for (const pid_t pid : pids()) total += usage_of(pid);
   return total;
 }
 
 // Without real-time priority it counts a fifth more.
 double PlantProcesses::load_seconds() const {
   double seconds = cpu_of_the_dead_;
-  for (const Child& child : processes_)
-    seconds += child.pid != 0 ? std::chrono::duration<double>(cpu_time_of(child.pid)).count() : 0;
+  for (const pid_t pid : pids()) seconds += std::chrono::duration<double>(cpu_time_of(pid)).count();
   const auto is_real_time = [](const Child& child) {
     return child.pid != 0 && sched_getscheduler(child.pid) == SCHED_RR;
   };
