@@ -111,8 +111,9 @@ class Audit {
     for (const std::int64_t frame :
          {run.frame, std::min(run.end, tape_.first_due_at(hearing_.finished)) - 1}) {
       const Line* last = last_of(frame, {"marked", "skipped", "removed", "clear", "fallback"});
-      const bool tells = last != nullptr && last->result != "clear" &&
-                         (last->result == "removed" || covering(run) == (last->result == "fallback" ? last->to : ""));
+      const bool tells =
+          last != nullptr && last->result != "clear" &&
+          (last->result == "removed" || covering(run) == (last->result == "fallback" ? last->to : ""));
       if (tells || was_unheard(frame)) continue;
       // The run may have begun in a gap.
       if (!log_.admits_gap(last != nullptr ? last->time : 0ns, tape_.grid().due(frame) + 1us))

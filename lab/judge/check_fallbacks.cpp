@@ -36,7 +36,8 @@ class FallbackCheck {
   }
 
  private:
-  void accuse(std::string_view promise, const std::string& kind, const FrameSpan& run, std::string_view what) {
+  void accuse(std::string_view promise, const std::string& kind, const FrameSpan& run,
+              std::string_view what) {
     hearing_.accuse(promise, kind, destination_.name, run.due,
                     fmt::format("on frame {}, it {}", run.frame, what));
   }
@@ -46,7 +47,8 @@ class FallbackCheck {
   }
 
   std::string name_of_rank(std::size_t rank) const {
-    return rank == 0 ? "its route" : std::string(fallback_name(hearing_.plant, destination_.fallbacks[rank - 1]));
+    return rank == 0 ? "its route"
+                     : std::string(fallback_name(hearing_.plant, destination_.fallbacks[rank - 1]));
   }
 
   // Whether what was on air lost a level that counts.
@@ -86,11 +88,13 @@ class FallbackCheck {
       const std::span<const FlowId> flows = flows_of(run, rank);
       FrameSpan lacking = as_played(run, watched_levels(destination_, flows));
       lacking.clock_levels = 0;
-      if (rank == run.fallback || (lacking.marked_levels != 0 &&
-                                   Excuses(hearing_, destination_, tape_, lacking, flows).cover(tape_.due(frame))))
+      if (rank == run.fallback ||
+          (lacking.marked_levels != 0 &&
+           Excuses(hearing_, destination_, tape_, lacking, flows).cover(tape_.due(frame))))
         continue;
-      accuse("P3", "no_fallback", run,
-             fmt::format("began to lose {} frames, though {} could have played", in_a_row_, name_of_rank(rank)));
+      accuse(
+          "P3", "no_fallback", run,
+          fmt::format("began to lose {} frames, though {} could have played", in_a_row_, name_of_rank(rank)));
       return true;
     }
     return false;
@@ -101,13 +105,17 @@ class FallbackCheck {
     const int after = destination_.fallback_rule.after;
     if (!is_lost(before) || (std::countr_one(lost) < after && std::popcount(lost) < 2 * after + 2))
       accuse("P2", "needless_fallback", run,
-             fmt::format("took {}, though {} had not failed", name_of_rank(run.fallback), name_of_rank(before.fallback)));
+             fmt::format("took {}, though {} had not failed", name_of_rank(run.fallback),
+                         name_of_rank(before.fallback)));
     fell_ = run.due;
   }
 
   bool may_be_taken(const FrameSpan& before, const FrameSpan& run) const {
-    return run.route != before.route || std::ranges::any_of(hearing_.ledger.takes_for(id_), [&](const Take* take) {
-             const auto is_then = [&](std::int64_t frame) { return frame >= before.end && frame <= run.frame; };
+    return run.route != before.route ||
+           std::ranges::any_of(hearing_.ledger.takes_for(id_), [&](const Take* take) {
+             const auto is_then = [&](std::int64_t frame) {
+               return frame >= before.end && frame <= run.frame;
+             };
              return take->state == Take::State::unknown ? take->salvo->due < run.due
                                                         : std::ranges::any_of(take->named, is_then);
            });
@@ -132,8 +140,8 @@ class FallbackCheck {
     if (run.due + 2 * period + hearing_.faults.clock_error({well_from, run.due}) <
         well_from + destination_.fallback_rule.wait)
       accuse("P2", "flapped", run,
-             fmt::format("returned to {}, which had been well for {:.0f} ms at most", name_of_rank(run.fallback),
-                         to_ms(run.due - well_from)));
+             fmt::format("returned to {}, which had been well for {:.0f} ms at most",
+                         name_of_rank(run.fallback), to_ms(run.due - well_from)));
   }
 
   // A fallback is promised as much as a route is.
@@ -142,7 +150,8 @@ class FallbackCheck {
     const Excuses excuses(hearing_, destination_, tape_, own, flows_of(run, run.fallback));
     for (std::int64_t frame = run.frame; frame < run.end && hearing_.options.strict; ++frame) {
       if (tape_.due(frame) >= hearing_.measured.from && !excuses.cover(tape_.due(frame)))
-        return accuse("P3", "muted", run, fmt::format("marked {}, with no excuse", name_of_rank(run.fallback)));
+        return accuse("P3", "muted", run,
+                      fmt::format("marked {}, with no excuse", name_of_rank(run.fallback)));
     }
   }
 

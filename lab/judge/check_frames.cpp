@@ -76,7 +76,8 @@ class FrameCheck {
   }
 
   static std::string cause(Flaw flaw, const FrameSpan& run) {
-    return flaw == Flaw::marked && run.fallback != 0 && run.fallback_marks == 0 ? "fallback" : cause_of(flaw, run.mark);
+    return flaw == Flaw::marked && run.fallback != 0 && run.fallback_marks == 0 ? "fallback"
+                                                                                : cause_of(flaw, run.mark);
   }
 
   TrueTime due_of(const FrameSpan& run, std::int64_t frame) const {

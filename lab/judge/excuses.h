@@ -11,7 +11,8 @@ class Excuses {
       : Excuses(hearing, destination, tape, run, tape.route(run)) {}
 
   // As if the run had been of another route.
-  Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape, const FrameSpan& run, std::span<const FlowId> route);
+  Excuses(const Hearing& hearing, const Destination& destination, const Tape& tape, const FrameSpan& run,
+          std::span<const FlowId> route);
 
   // For the run's frame that was due then.
   bool cover(TrueTime due) const;
@@ -61,7 +62,7 @@ class Excuses {
   const Tape& tape_;
   const FrameSpan& run_;
   std::span<const FlowId> route_;
-  bool unprovable_;  // it is marked only for clocks that no measurement could prove
+  bool unprovable_;                          // it is marked only for clocks that no measurement could prove
   mutable std::optional<TrueTime> failing_;  // when a fallback's route was last found to have an excuse
 };
 

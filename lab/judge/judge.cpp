@@ -1,4 +1,3 @@
-#include "lab/judge/fallbacks.h"
 #include "lab/judge/judge.h"
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 
 #include "host/runtime/priority.h"
 #include "lab/judge/crew.h"
+#include "lab/judge/fallbacks.h"
 #include "lab/judge/hearing.h"
 #include "lab/judge/record.h"
 #include "lab/judge/ring_reader.h"

@@ -12,7 +12,8 @@ namespace json = boost::json;
 
 // Each item is an array of its fields, in the order that these give for both saving and loading.
 auto fields(Finding& f) {
-  return std::tie(f.frame, f.flaw, f.mark, f.marked_levels, f.clock_levels, f.skew, f.parts, f.due, f.seen, f.fallback, f.fallback_marks);
+  return std::tie(f.frame, f.flaw, f.mark, f.marked_levels, f.clock_levels, f.skew, f.parts, f.due, f.seen,
+                  f.fallback, f.fallback_marks);
 }
 auto fields(FrameSpan& run) {
   return std::tuple_cat(fields(static_cast<Finding&>(run)),

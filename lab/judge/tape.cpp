@@ -61,10 +61,12 @@ void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) 
 
   // Every take shows on its frame, so the route is that of the last frame, if the judge saw that.
   std::vector<FlowId> lost(levels_, kUnknownFlow);
-  if (!runs_.empty() && runs_.back().flaw != Flaw::unread) std::ranges::copy(this->route(runs_.back()), lost.begin());
+  if (!runs_.empty() && runs_.back().flaw != Flaw::unread)
+    std::ranges::copy(this->route(runs_.back()), lost.begin());
   Finding hidden = finding;
   hidden.fallback_marks = std::exchange(hidden.marked_levels, 0);
-  for (std::size_t level = 0; level < levels_; ++level) hidden.marked_levels |= (lost[level] != kNoFlow ? 1U : 0U) << level;
+  for (std::size_t level = 0; level < levels_; ++level)
+    hidden.marked_levels |= (lost[level] != kNoFlow ? 1U : 0U) << level;
   if (hidden.flaw == Flaw::none || hidden.flaw > Flaw::marked) hidden.flaw = Flaw::marked;
   append(hidden, lost);
 }
@@ -82,7 +84,8 @@ void Tape::append(const Finding& finding, std::span<const FlowId> route) {
     FrameSpan& last = runs_.back();
     if (last.flaw == finding.flaw && last.mark == finding.mark && last.parts == finding.parts &&
         last.marked_levels == finding.marked_levels && last.clock_levels == finding.clock_levels &&
-        last.fallback == finding.fallback && last.fallback_marks == finding.fallback_marks && last.end - last.frame < kLongestRun) {
+        last.fallback == finding.fallback && last.fallback_marks == finding.fallback_marks &&
+        last.end - last.frame < kLongestRun) {
       ++last.end;
       last.last_due = finding.due;
       last.latest = std::max(last.latest, latest);

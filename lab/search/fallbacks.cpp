@@ -17,8 +17,9 @@ std::string with_fallbacks(std::string plant, std::uint64_t seed) {
                        fmt::format(R"(defaults.destination = {{ fallback = [{}], fallback_after = {}, )"
                                    R"(fallback_return = "500ms"{}, )",
                                    list, after, levels));
-  boost::replace_first(plant, "\nsource = [",
-                       "\nsource = [{ name = \"backup\", node = \"in2\" }, { name = \"slate\", node = \"out1\" }, ");
+  boost::replace_first(
+      plant, "\nsource = [",
+      "\nsource = [{ name = \"backup\", node = \"in2\" }, { name = \"slate\", node = \"out1\" }, ");
   return plant;
 }
 

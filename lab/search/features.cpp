@@ -56,7 +56,8 @@ Features features_of(std::uint64_t seed) {
           .compresses = dice.chance(0.5) && theme.has_room,
           .arms = dice.chance(0.5) && theme.bears_takes,
           .moves_offsets = dice.chance(0.5) && theme.write != write_offset_changes,
-.falls_back = seed >= kFirstFallbackSeed && Dice(seed, 31).chance(0.5) && theme.has_room && theme.bears_takes && !theme.alone};
+          .falls_back = seed >= kFirstFallbackSeed && Dice(seed, 31).chance(0.5) && theme.has_room &&
+                        theme.bears_takes && !theme.alone};
 }
 
 std::string draw_compressed_format(std::uint64_t seed) {

@@ -104,7 +104,8 @@ void encode(const Standin& standin, pb::Standin& out) {
 
 Standin decode(const pb::Standin& standin) {
   return {decode_flows(standin.flows()), static_cast<std::uint8_t>(standin.rank()),
-          decode_enum(standin.cause(), kLastMark), static_cast<std::uint8_t>(standin.level()), standin.returning()};
+          decode_enum(standin.cause(), kLastMark), static_cast<std::uint8_t>(standin.level()),
+          standin.returning()};
 }
 
 void encode(const Era& era, pb::Era& out) {

@@ -31,7 +31,7 @@ struct Standin {
 
 // What a node says of one destination's latest frame.
 struct Observation {
-  Flows active;  // its route, though a fallback may be playing
+  Flows active;                     // its route, though a fallback may be playing
   Mark mark = Mark::no_routes_yet;  // of the first routed level that has one
   std::uint8_t marked_level = 0;
   Alignment alignment = Alignment::none;

@@ -88,7 +88,7 @@ class MediaAccess {
 struct RouteChoice {
   const Route* route = nullptr;  // all held; null until the registry has given this destination its route
   bool wait = false;             // ask again: a hinted entry or a take's media may still come
-  std::uint8_t fallback = 0;  // as in an OutputFrame
+  std::uint8_t fallback = 0;     // as in an OutputFrame
 };
 
 // The switching logic, as playout uses it. choose() and played() are on the path of every frame.

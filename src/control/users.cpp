@@ -92,7 +92,8 @@ void KnownUsers::offer(const pb::Users& users) {
   pb::Users next = users;
   lost_.clear();
   std::map<std::string_view, const pb::User*> before;
-  for (const pb::User& user : (users_ ? *users_ : pb::Users::default_instance()).users()) before[user.name()] = &user;
+  for (const pb::User& user : (users_ ? *users_ : pb::Users::default_instance()).users())
+    before[user.name()] = &user;
   for (pb::User& user : *next.mutable_users()) {
     const auto found = before.find(user.name());
     if (found == before.end() || user.revoked() || user.changed() >= found->second->changed()) continue;

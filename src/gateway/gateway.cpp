@@ -60,7 +60,9 @@ Gateway::Gateway(const GatewaySpec& spec) : name_(spec.name) {
   if (spec.srt) link_ = std::make_unique<SrtLink>(srt);
   sink_ = spec.source ? make_rtp_writer(out, counts_) : make_feed_writer(*link_, srt, out, counts_);
   if (!spec.source) {
-    auto steady = std::make_unique<SteadySink>(std::move(sink_), picture_, out.channels(), [rate = picture_.rate] { return frame_at(host_time(), rate); });
+    auto steady =
+        std::make_unique<SteadySink>(std::move(sink_), picture_, out.channels(),
+                                     [rate = picture_.rate] { return frame_at(host_time(), rate); });
     steady_ = steady.get();
     sink_ = std::move(steady);
   }
@@ -107,7 +109,8 @@ void Gateway::stay_connected() {
 
 void Gateway::keep_sending() {
   while (true) {
-    std::this_thread::sleep_for(frame_start(frame_at(host_time(), picture_.rate) + 1, picture_.rate) - host_time());
+    std::this_thread::sleep_for(frame_start(frame_at(host_time(), picture_.rate) + 1, picture_.rate) -
+                                host_time());
     try {
       steady_->fill();
     } catch (const std::runtime_error&) {

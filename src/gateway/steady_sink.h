@@ -26,8 +26,8 @@ class SteadySink final : public Sink {
  private:
   struct Stream {
     std::mutex mutex;
-    std::int64_t next = 0;  // the frame or sample after those that have gone out
-    std::int64_t idle = 0;  // calls of fill() since any came in
+    std::int64_t next = 0;              // the frame or sample after those that have gone out
+    std::int64_t idle = 0;              // calls of fill() since any came in
     std::optional<std::int64_t> trail;  // by how many frames that was behind the host's
   };
 

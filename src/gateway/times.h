@@ -8,7 +8,8 @@ namespace fabric::gateway {
 // A picture is held this long through a gap. Then the source goes missing, so a freeze never passes for live.
 inline constexpr Nanos kLongestHold = 1s;
 
-// An input that has stopped for this long is made up with black or silence. It outlasts a host's usual stalls.
+// An input that has stopped for this long is made up with black or silence. It outlasts a host's usual
+// stalls.
 inline constexpr Nanos kFillAfter = 200ms;
 
 // MPEG-TS may send one stream a second before another. A timestamp this far out is of another timeline.

@@ -26,7 +26,8 @@ bool ControlRoutes::may_pass(ProcessId origin, ProcessId at, const Port& port) c
 // A link that is being removed is a last resort: it may be how its far end hears of the edition.
 ControlRoutes::Tree ControlRoutes::search(Plane plane) const {
   const auto step = [&](ProcessId at, const Port& port, Cost so_far) -> std::optional<Cost> {
-    if ((!paths_.link_up(port.link) && !paths_.is_narrow(port.link)) || !may_pass(self_, at, port)) return std::nullopt;
+    if ((!paths_.link_up(port.link) && !paths_.is_narrow(port.link)) || !may_pass(self_, at, port))
+      return std::nullopt;
     const Link& link = plant_->links[port.link];
     return Cost{so_far.first + (link.planes.has(plane) && !link.removed ? 0 : 1),
                 so_far.second + worst_delay(outbound(*plant_, paths_.measured(port))) + kRelayTime};

@@ -37,7 +37,8 @@ constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change 
 std::uint64_t digest_of(ProcessId origin, const auto& state) {
   if (state.version == 0) return 0;
   const bool usual = state.down == 0 && !state.drained && state.narrow == 0;
-  const std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained, state.narrow));
+  const std::uint32_t map =
+      usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained, state.narrow));
   const auto all = std::tie(origin, state.version, state.down, state.drained, state.strain,
                             state.measured_ports, state.figures);
   const std::pair lean(state.lean.captures_late.count(), state.lean.outputs_early.count());
@@ -293,7 +294,7 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
                    state.measured_ports(),
                    {state.figures().begin(), state.figures().end()},
                    {state.captures_late_us() * 1us, state.outputs_early_us() * 1us},
-state.narrow()};
+                   state.narrow()};
   if (state.origin() >= kMaxProcesses || !is_credible(news)) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
   if (news > states_[state.origin()]) return adopt(state.origin(), news, ~port_bit(port));
@@ -363,7 +364,8 @@ void LinkStates::set_strain(Strain strain) { set_own(&State::strain, strain); }
 
 void LinkStates::set_measurements(const LinkMeter& meter) {
   const State& old = states_[self_];
-  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean), old.narrow};
+  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean),
+            old.narrow};
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const WayFigures way = meter.way_in(port).value_or(way_of(old, port));
     if (way == WayFigures{}) continue;

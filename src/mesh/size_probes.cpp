@@ -47,7 +47,8 @@ void SizeProbes::on_probe(PortId port) {
 
 void SizeProbes::on_hello(PortId port, const wire::Hello& hello) {
   trunks_.keep_control_small(port, hello.misses_probes());
-  if (!hello.follows_probe() || (narrow_ & port_bit(port)) != 0 || ++lines_[port].missed < kMostMissed) return;
+  if (!hello.follows_probe() || (narrow_ & port_bit(port)) != 0 || ++lines_[port].missed < kMostMissed)
+    return;
   narrow_ |= port_bit(port);
   const LinkId link = plant_->processes[self_].ports[port].link;
   spdlog::warn("the link {} drops packets of {} bytes, so it carries no media: give it a lower `mtu`",

@@ -33,7 +33,8 @@ void Trunks::take_edition(const Plant& plant, ProcessId self) {
 
 std::size_t Trunks::control_room(PortId port) const {
   constexpr std::size_t kFixedFields = 96;
-  const std::size_t datagram = (small_ & port_bit(port)) != 0 ? kLeastMtu - wire::kIpAndUdpBytes : datagram_bytes_[port];
+  const std::size_t datagram =
+      (small_ & port_bit(port)) != 0 ? kLeastMtu - wire::kIpAndUdpBytes : datagram_bytes_[port];
   return datagram - wire::kControlSpare - kFixedFields - Kinship::kBytes -
          (ties_.has(port) ? TieLines::kBytes : 0);
 }

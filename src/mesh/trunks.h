@@ -72,7 +72,9 @@ class Trunks {
 
   // How much of a control message's size is free for its lists.
   std::size_t control_room(PortId port) const;
-  void keep_control_small(PortId port, bool small) { small_ = small ? small_ | port_bit(port) : small_ & ~port_bit(port); }
+  void keep_control_small(PortId port, bool small) {
+    small_ = small ? small_ | port_bit(port) : small_ & ~port_bit(port);
+  }
 
   Kinship& kinship() { return kinship_; }
   const Kinship& kinship() const { return kinship_; }
@@ -82,7 +84,7 @@ class Trunks {
   // Numbers and signs the message, sends it, and clears it for reuse.
   void send(PortId port, Lane lane, wire::TrunkMessage& message);
   void send_full_size(PortId port);  // as large as any of media
-  void send_spans(PortId port);  // after each hello
+  void send_spans(PortId port);      // after each hello
 
   void flush_live(PortId port, wire::Cue cue);  // which is sent even if nothing else is
   void flush_live();                            // with no cue

@@ -29,7 +29,8 @@ void number(Ids& ids, const Table& table, const NameIds& known, const std::strin
 // cannot be overlooked.
 auto fixed_fields(const Destination& destination) {
   const auto& [name, label, node, rate, link_offset, planes, removed, levels, first_route, pruned_of_several,
-               stated_offset, offset_changes, tolerance, unaligned_levels, priority, fallbacks, fallback_rule] = destination;
+               stated_offset, offset_changes, tolerance, unaligned_levels, priority, fallbacks,
+               fallback_rule] = destination;
   return std::tie(rate, planes, tolerance);
 }
 

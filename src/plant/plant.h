@@ -256,7 +256,7 @@ struct Destination {
   std::uint32_t unaligned_levels =
       0;  // a bit for each that plays whatever its clock, as far-off commentary may
   std::uint8_t priority = kUsualPriority;  // the lowest are shed first, when a host cannot play them all
-  SharedList<Route> fallbacks = {};  // the best first; black has no flows
+  SharedList<Route> fallbacks = {};        // the best first; black has no flows
   FallbackRule fallback_rule = {};
 
   static constexpr Nanos kAutoOffset{-1};

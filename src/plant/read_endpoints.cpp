@@ -48,8 +48,9 @@ class EndpointReader {
   EndpointReader(const Attachments& attached, Plant& plant) : attached_(attached), plant_(plant) {}
 
   void add_destinations(const Fields& entry) {
-    allow_with_levels(entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route",
-                              "tolerance", "priority", "fallback", "fallback_after", "fallback_return", "fallback_on"});
+    allow_with_levels(entry,
+                      {"each", "name", "label", "node", "rate", "link_offset", "plane", "route", "tolerance",
+                       "priority", "fallback", "fallback_after", "fallback_return", "fallback_on"});
     std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels = read_levels(
@@ -130,8 +131,15 @@ class EndpointReader {
     for (std::size_t i = 0; i < names.size(); ++i) {
       add_name(entry, names[i], plant_.source_ids);
       const std::size_t host = host_index(i, names.size(), nodes.size());
-      plant_.sources.push_back(
-          {names[i], label.empty() ? names[i] : label, nodes[host], signal, {}, sender, standby, false, alarms});
+      plant_.sources.push_back({names[i],
+                                label.empty() ? names[i] : label,
+                                nodes[host],
+                                signal,
+                                {},
+                                sender,
+                                standby,
+                                false,
+                                alarms});
       plant_.sources.back().flows.reserve(levels.size());
       for (std::size_t l = 0; l < levels.size(); ++l) {
         const bool moved = levels[l].format.essence == Essence::audio && in_share(i, split);

@@ -22,7 +22,8 @@ Ids read_ids(const Fields& fields, std::string_view key, std::string_view kind, 
 
 // Routes each level that the source has, or only the level named.
 void route(const Fields& fields, std::string_view key, SourceId source, const Destination& destination,
-           Route& flows, const Plant& plant, std::string_view only = {}, std::optional<ChannelRange> channels = {}) {
+           Route& flows, const Plant& plant, std::string_view only = {},
+           std::optional<ChannelRange> channels = {}) {
   bool routed = false;
   for (std::size_t i = 0; i < destination.levels.size(); ++i) {
     const Level& level = destination.levels[i];
@@ -91,7 +92,8 @@ void read_fallbacks(const Fields& entry, std::span<Destination> destinations, co
   const Destination& model = destinations.front();
   std::vector<Route> routes;
   for (const std::string& name : names) {
-    if (std::ranges::count(names, name) > 1) entry.fail("fallback", fmt::format("it names \"{}\" twice", name));
+    if (std::ranges::count(names, name) > 1)
+      entry.fail("fallback", fmt::format("it names \"{}\" twice", name));
     Route& flows = routes.emplace_back(model.levels.size(), kNoFlow);
     if (name == kBlackFallback && !plant.source_ids.contains(name)) {
       if (name != names.back()) entry.fail("fallback", "\"black\" never fails, so it must come last");

@@ -46,7 +46,9 @@ class Steady : public testing::Test {
       sink.fill();
     }
   }
-  std::int64_t real_pictures() const { return std::ranges::count_if(sent.pictures, [](auto each) { return each.second; }); }
+  std::int64_t real_pictures() const {
+    return std::ranges::count_if(sent.pictures, [](auto each) { return each.second; });
+  }
 
   Sent sent;
   FrameNumber now{45'000'000'000};

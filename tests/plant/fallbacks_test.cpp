@@ -11,7 +11,8 @@ namespace {
 Plant with_fallback_keys(const std::string& keys, const std::string& first_source = "") {
   return small_plant("source = [" + first_source + R"({ name = "cam" }, { name = "slate", audio = false },
       { name = "wide", video = { width = 64, height = 18 } }, { name = "guest", spare = true }]
-    destination = [{ name = "tx{1..2}", )" + keys + " }]");
+    destination = [{ name = "tx{1..2}", )" +
+                     keys + " }]");
 }
 
 TEST(Fallbacks, EachHasTheLevelsThatItsSourceHas) {

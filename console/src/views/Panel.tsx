@@ -136,7 +136,9 @@ function SourceTile({ source, playing }: { source: Source; playing: boolean }): 
       </div>
       {source.label !== source.name && <small>{source.label}</small>}
       <span title={alarm}>
-        {presence === "present" ? (alarm?.match(/\w+(?=;|$)/g)?.join(", ") ?? source.site) : `signal ${presence}`}
+        {presence === "present"
+          ? (alarm?.match(/\w+(?=;|$)/g)?.join(", ") ?? source.site)
+          : `signal ${presence}`}
       </span>
       {peak !== undefined && <Peak decibels={peak} />}
     </div>

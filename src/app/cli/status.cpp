@@ -20,10 +20,11 @@ struct Listing {
 
 const Listing kDestinations{
     "destinations",
-    {"name", "status", "wanted", "active", "fallbacks", "alignment", "within_us", "protection", "loss_spells", "offset",
-     "needs", "lost_frames", "lock", "reason", "alarm", "overbooked", "content_alarm"},
+    {"name", "status", "wanted", "active", "fallbacks", "alignment", "within_us", "protection", "loss_spells",
+     "offset", "needs", "lost_frames", "lock", "reason", "alarm", "overbooked", "content_alarm"},
     {"live", "idle"}};
-const Listing kSources{"sources", {"name", "status", "node", "site", "peaks_dbfs", "content_alarm"}, {"present"}};
+const Listing kSources{
+    "sources", {"name", "status", "node", "site", "peaks_dbfs", "content_alarm"}, {"present"}};
 const Listing kNodes{
     "nodes", {"name", "status", "role", "site", "version", "leader", "drain", "strain", "reason"}, {"alive"}};
 
@@ -56,7 +57,8 @@ std::string listed(const json::value& items) {
 }
 
 std::string cell_of(const json::value& row, const std::string& column) {
-  if ((column == "fallbacks" || column == "peaks_dbfs") && row.as_object().contains(column)) return listed(row.at(column));
+  if ((column == "fallbacks" || column == "peaks_dbfs") && row.as_object().contains(column))
+    return listed(row.at(column));
   if (column == "offset") return describe_offset(row);
   if (column == "loss_spells" && row.as_object().contains(column))
     return fmt::format("red={},blue={}", text_of(row.at(column), "red"), text_of(row.at(column), "blue"));
@@ -112,7 +114,8 @@ struct Status {
         ->excludes(other)
         ->excludes("--nodes");
     app.add_flag("--check", check,
-                 "Exit 8 unless something is listed, and all of it is live, idle, present or alive, with no silence, black or freeze");
+                 "Exit 8 unless something is listed, and all of it is live, idle, present or alive, with no "
+                 "silence, black or freeze");
     declare_options(app, client);
   }
 
@@ -134,7 +137,8 @@ struct Status {
     if (lacking) std::cerr << "fabric: nothing matches \"" << printable_line(*lacking) << "\"\n";
     const bool healthy =
         confirmed && !lacking && !rows.empty() && std::ranges::all_of(rows, [&](const json::value& row) {
-          return std::ranges::count(listing.healthy, text_of(row, "status")) > 0 && !row.as_object().contains("content_alarm");
+          return std::ranges::count(listing.healthy, text_of(row, "status")) > 0 &&
+                 !row.as_object().contains("content_alarm");
         });
     return check && !healthy ? Exit::unhealthy : Exit::ok;
   }

@@ -119,7 +119,8 @@ struct Why {
         replicas.read("/api/v1/destinations/" + percent_encoded(destination) + "/why" + query).body;
     client.json ? print_json(why) : print_explanation(why);
     if (why.at("status") == "unknown") return Exit::unknown;
-    return why.at("status") == "live" && !why.as_object().contains("content_alarm") ? Exit::ok : Exit::unhealthy;
+    return why.at("status") == "live" && !why.as_object().contains("content_alarm") ? Exit::ok
+                                                                                    : Exit::unhealthy;
   }
 
   std::string destination;

@@ -5,8 +5,8 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "app/launch/kept_roster.h"
-#include "plant/paths.h"
 #include "host/runtime/loop.h"
+#include "plant/paths.h"
 #include "web/editions/editions.h"
 #include "web/http/client.h"
 

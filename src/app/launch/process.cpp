@@ -268,7 +268,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
        .aired = aired_disk(options.plant.dir / "aired" / options.name,
                            node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop),
        .add_routes = hosts.add_routes,
-.hosts = hosts.kept,
+       .hosts = hosts.kept,
        .other_regions = region_transport(plant, options.plant.base_port, credentials, worker.context())});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
@@ -290,7 +290,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
   if (credentials && options.role == Role::router) {
     doorman.emplace(KeptRoster(options.plant.dir, options.name),
                     Doorman::Surroundings{self, loop, worker.context(), *role.editions, url_of,
-                                          access_as(security::Rank::admin, credentials), link_key, dynamic_cast<Station&>(*role.machine).paths()});
+                                          access_as(security::Rank::admin, credentials), link_key,
+                                          dynamic_cast<Station&>(*role.machine).paths()});
   }
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);

@@ -91,8 +91,8 @@ Readiness ask_readiness(const Plant& plant, const std::string& replica_url, cons
     if (text(process, "status") != "alive") return {Readiness::starting, state_of(process)};
   }
   if (std::ranges::none_of(processes, leads)) return {Readiness::starting, "no replica leads"};
-  return readiness_of(plant, fetch_list(plant, client, "/api/v1/destinations?status=pending,fallback,marked,stale"),
-                      before);
+  return readiness_of(
+      plant, fetch_list(plant, client, "/api/v1/destinations?status=pending,fallback,marked,stale"), before);
 } catch (const std::exception& error) {
   return {Readiness::starting, fmt::format("{}: {}", replica_url, error.what())};
 }

@@ -46,7 +46,7 @@ struct RoleOptions {
   AiredDisk aired;                                                  // of a node
   std::function<void(api::Router&, const Plant&)> add_routes = {};  // to a replica's API, for each edition
   api::KeptHosts hosts = {};
-  regions::Transport other_regions = {};                            // of a replica, in a plant with regions
+  regions::Transport other_regions = {};  // of a replica, in a plant with regions
 };
 
 struct RunningRole {

@@ -26,7 +26,8 @@ struct OutputFrame {
   Alignment alignment = Alignment::none;
   std::span<const OutputLevel> levels;
   Nanos within{0};  // the most by which the levels can be apart, if they are `bounded`
-  std::uint8_t fallback = 0;  // which of its fallbacks the levels are of, from 1; or else they are its route's
+  std::uint8_t fallback =
+      0;  // which of its fallbacks the levels are of, from 1; or else they are its route's
 };
 
 }  // namespace fabric

@@ -49,7 +49,8 @@ void Agent::take_edition(LocalTime now, const Plant& plant) {
     awaiting_vouching_ -= lines_[slot].awaits_vouching ? 1 : 0;
   }
   for (auto& [id, changeover] : changeovers_) changeover.follow(plant.destinations[id]);
-  std::erase_if(changeovers_, [&](const auto& each) { return plant.destinations[each.first].fallbacks.empty(); });
+  std::erase_if(changeovers_,
+                [&](const auto& each) { return plant.destinations[each.first].fallbacks.empty(); });
   phases_.forget_flows();
   arrivals_.forget_flows();
   armed_.forget();
@@ -125,7 +126,8 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
   if (line.has_changeover) [[unlikely]] {
     changeovers_.at(frame.destination).played(frame);
   }
-  if (late || line.mark != Mark::none || frame.frame != line.last_frame + 1 || frame.fallback != 0) [[unlikely]] {
+  if (late || line.mark != Mark::none || frame.frame != line.last_frame + 1 || frame.fallback != 0)
+      [[unlikely]] {
     note_losses(line, frame, late);
   }
   line.last_frame = frame.frame;

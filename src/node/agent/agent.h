@@ -121,8 +121,8 @@ class Agent final : public Switcher {
     bool awaits_vouching = false;
     bool has_changeover : 1 = false;
     bool on_fallback : 1 = false;  // as last chosen
-    bool put_off = false;         // it is to be refreshed
-    std::uint16_t within_us = 0;  // if it is `bounded`
+    bool put_off = false;          // it is to be refreshed
+    std::uint16_t within_us = 0;   // if it is `bounded`
   };
   struct Reported {
     Observation observation;

@@ -17,8 +17,8 @@ bool is_degraded_alike(const Observation& was, const Observation& is) {
   const bool is_aligned_alike =
       (was.alignment == is.alignment && is.within_us <= was.within_us) || was.alignment == Alignment::none;
   return is_aligned_alike && was.unsent == is.unsent && was.carriers == is.carriers && is_degraded(was) &&
-         is_degraded(is) && was.active == is.active && was.standin == is.standin && is.protection >= was.protection &&
-         is.losses.frames < 2 * was.losses.frames;
+         is_degraded(is) && was.active == is.active && was.standin == is.standin &&
+         is.protection >= was.protection && is.losses.frames < 2 * was.losses.frames;
 }
 
 }  // namespace

@@ -119,8 +119,8 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
                .mark = mark,
                .level = level,
                .route = route,
-.fallback = std::string(fallback),
-.covered = covered};
+               .fallback = std::string(fallback),
+               .covered = covered};
     grown.last = last;
     grown.end_offset = spec.times().offset_of(last + 1);
     grown.frames += last - first + 1;
@@ -212,8 +212,8 @@ Blemishes::LostRun Blemishes::decoded(const pb::Blemish& run) {
           .level = static_cast<std::uint8_t>(run.marked_level()),
           .route = decode_flows(run.active()),
           .source = run.source(),
-.fallback = run.fallback(),
-.covered = run.covered()};
+          .fallback = run.fallback(),
+          .covered = run.covered()};
 }
 
 void Blemishes::survey(PlantTime now, std::uint64_t number,

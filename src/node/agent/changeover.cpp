@@ -165,7 +165,8 @@ void Changeover::played(const OutputFrame& frame) {
   if (frame.levels.front().mark == Mark::no_routes_yet) return;
   const Rank was = standin_.rank;
   if (frame.fallback != was) change_to(frame.fallback, frame);
-  for (Rank rank = 0; rank < std::min(was, frame.fallback); ++rank) note(rank, frame.frame, !health_[rank].here);
+  for (Rank rank = 0; rank < std::min(was, frame.fallback); ++rank)
+    note(rank, frame.frame, !health_[rank].here);
 
   Flows flows;
   for (const OutputLevel& level : frame.levels) flows.push_back(level.flow);
@@ -209,7 +210,8 @@ void Changeover::inherit(const pb::OutputHandOver& old) {
   standin_ = decode(old.standin());
   if (standin_.rank > fallbacks_.size()) standin_ = {};
   relapses_ = std::min(old.relapses(), kMostDoublings);
-  for (int rank = 0; rank < std::min<int>({old.lost_size(), old.well_since_size(), kMaxFallbacks + 1}); ++rank)
+  for (int rank = 0; rank < std::min<int>({old.lost_size(), old.well_since_size(), kMaxFallbacks + 1});
+       ++rank)
     health_[rank] = {old.lost(rank), unless_zero(old.well_since(rank))};
   returned_ = unless_zero(old.returned());
   failure_ = decode_enum(old.failure(), Failure::fitful);

@@ -59,7 +59,7 @@ class Changeover {
   Standin standin_;
   Failure failure_ = Failure::none;  // of the one on air
   std::array<Health, kMaxFallbacks + 1> health_{};
-  bool cuts_ = false;                      // a take does, on the frame being chosen
+  bool cuts_ = false;                       // a take does, on the frame being chosen
   std::optional<FrameNumber> judged_from_;  // a route takes a moment to come when the node starts
   std::optional<FrameNumber> returned_;
   std::uint32_t relapses_ = 0;

@@ -56,7 +56,8 @@ void Capture::take_edition(const Plant& plant, ProcessId self, const InputOf& in
   std::erase_if(contents_, [&](const auto& each) { return plant.flows[each.first].removed; });
   for (Sender& sender : senders_) {
     if (!ContentWatch::suits(plant, sender.flow)) continue;
-    sender.content = &contents_.try_emplace(sender.flow, plant.flows[sender.flow].format, ContentRule{}).first->second;
+    sender.content =
+        &contents_.try_emplace(sender.flow, plant.flows[sender.flow].format, ContentRule{}).first->second;
     sender.content->set_rule(plant.source_of(sender.flow).alarms);
   }
 }
@@ -254,7 +255,8 @@ void Capture::send(Sender& sender, const Run& run) {
   }
   feeds_.receive_local(sender.flow, run);
   packets_sent_ += run.count;
-  if (sender.content != nullptr && packing.format().essence == Essence::audio) sender.content->hear(polled_, run.bytes());
+  if (sender.content != nullptr && packing.format().essence == Essence::audio)
+    sender.content->hear(polled_, run.bytes());
 
   if (sender.tap == nullptr || packing.format().essence == Essence::video) return;
   for (std::size_t i = 0; i < run.count; ++i) {

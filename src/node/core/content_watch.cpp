@@ -14,7 +14,7 @@ constexpr int kSilentPeak = 32;  // -60 dBFS
 
 // Of 8 bits. Black is 16, and a capped camera or a decoder adds noise to it.
 constexpr int kBlackestLuma = 26;
-constexpr int kStillLuma = 2;             // a frozen picture changes by this much, if it is coded afresh
+constexpr int kStillLuma = 2;              // a frozen picture changes by this much, if it is coded afresh
 constexpr std::size_t kBrightShare = 200;  // one point in so many may be, as a hot pixel or a clock is
 
 constexpr std::size_t kPointsAcross = 128;

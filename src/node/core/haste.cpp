@@ -179,7 +179,8 @@ void TightRoutes::judge(DestinationId id, const Destination& destination, Held& 
       if (const auto own = std::ranges::find(routed, flow); own != routed.end()) routed.erase(own);
     }
   }
-  const bool two_clocks = spans_nodes(std::move(routed)) || std::ranges::any_of(destination.fallbacks, spans_nodes);
+  const bool two_clocks =
+      spans_nodes(std::move(routed)) || std::ranges::any_of(destination.fallbacks, spans_nodes);
   held.hurries.clear();
   held.links = 0;
   held.hangs_on_strain = false;

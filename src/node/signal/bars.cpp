@@ -43,17 +43,22 @@ void draw_still(Canvas canvas, SourceId source, std::string_view name) {
 
 void draw_slate(Canvas canvas, std::string_view label) {
   canvas.fill({0, 0, canvas.width(), canvas.height()}, colour_of(0.6, 0.7, 0.45));
-  canvas.write({canvas.width() / 10, canvas.height() * 2 / 5, canvas.width() * 4 / 5, canvas.height() / 5}, label);
+  canvas.write({canvas.width() / 10, canvas.height() * 2 / 5, canvas.width() * 4 / 5, canvas.height() / 5},
+               label);
 }
 
 }  // namespace
 
 Bars::Bars(const Plant& plant, FlowId flow)
-    : zone_(plant.time_zone), format_(plant.flows[flow].format), source_(plant.flow_sources[flow]), slate_(plant.source_of(flow).signal == Signal::slate) {
+    : zone_(plant.time_zone),
+      format_(plant.flows[flow].format),
+      source_(plant.flow_sources[flow]),
+      slate_(plant.source_of(flow).signal == Signal::slate) {
   if (format_.essence != Essence::video) return;
   still_.resize(format_.max_frame_bytes());
   const Canvas canvas(format_, still_);
-  slate_ ? draw_slate(canvas, plant.sources[source_].label) : draw_still(canvas, source_, plant.sources[source_].name);
+  slate_ ? draw_slate(canvas, plant.sources[source_].label)
+         : draw_still(canvas, source_, plant.sources[source_].name);
 }
 
 std::size_t Bars::picture(FrameNumber frame, TrueTime, MutableBytes out) {

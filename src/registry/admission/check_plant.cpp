@@ -112,7 +112,8 @@ class Checker {
       for (const Route& route : plant_.destinations[id].fallbacks) {
         const std::string refusal = admission.check(id, route).refusal;
         if (!refusal.empty() && fresh(Kind::first_route, id))
-          findings_.push_back({Kind::first_route, fmt::format("the fallback \"{}\": {}", fallback_name(plant_, route), refusal)});
+          findings_.push_back({Kind::first_route, fmt::format("the fallback \"{}\": {}",
+                                                              fallback_name(plant_, route), refusal)});
         for (const FlowId flow : route) admission.reserve(id, flow, Use::playing);
       }
     }

@@ -206,7 +206,8 @@ void Outages::note_return(ProcessId node, const pb::Report& report) {
     Item& item = add(Item::HEARD, plant_.processes[node].name, plant_.destinations[id].name,
                      decode_time(report.told_through()), std::string(describe(seen.mark)));
     item.set_with_start(started.contains(id));
-    add_routed(item, plant_.destinations[id], source_names(plant_, id, is_routed(seen.on_air()) ? seen.on_air() : seen.active));
+    add_routed(item, plant_.destinations[id],
+               source_names(plant_, id, is_routed(seen.on_air()) ? seen.on_air() : seen.active));
   }
 }
 
@@ -274,7 +275,8 @@ void Outages::note_run(const std::string& node, const Destination& output, const
     }
   };
   std::string reason(skipped ? "its node stalled, and wrote no frames" : describe(mark));
-  if (!run.fallback().empty() && !run.covered()) reason += fmt::format(", on the fallback \"{}\"", run.fallback());
+  if (!run.fallback().empty() && !run.covered())
+    reason += fmt::format(", on the fallback \"{}\"", run.fallback());
   note(skipped ? Item::SKIPPED : run.covered() ? Item::FALLBACK : Item::MARKED, std::move(reason));
   const std::int64_t last = epoch_ns(due_by(output, run.last_frame(), run.end_offset()));
   if (const std::int64_t minute = last - last % timing::kRunReminder.count(); minute > out_.back().time()) {
@@ -284,7 +286,10 @@ void Outages::note_run(const std::string& node, const Destination& output, const
     out_.push_back(std::move(reminder));
   }
   if (!run.cleared()) return;
-  note(Item::CLEAR, fmt::format("after {} {} frame{}", run.frames(), skipped ? "skipped" : run.covered() ? "fallback" : "marked",
+  note(Item::CLEAR, fmt::format("after {} {} frame{}", run.frames(),
+                                skipped         ? "skipped"
+                                : run.covered() ? "fallback"
+                                                : "marked",
                                 run.frames() == 1 ? "" : "s"));
 }
 

@@ -107,7 +107,8 @@ void UnderWay::add(Item item) {
 }
 
 bool UnderWay::is_under_way(const Item& item) const {
-  if (item.kind() != Item::MARKED && item.kind() != Item::FALLBACK && item.kind() != Item::SKIPPED && item.kind() != Item::UNHEARD)
+  if (item.kind() != Item::MARKED && item.kind() != Item::FALLBACK && item.kind() != Item::SKIPPED &&
+      item.kind() != Item::UNHEARD)
     return false;
   if (gone_.contains({item.destination(), item.node()})) return false;
   const auto start = starts_.find(item.destination());

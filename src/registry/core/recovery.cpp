@@ -320,7 +320,8 @@ log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Resto
   doubt_inputs(state, context.time());
   for (const auto& [process, of] : context.gleanings.all()) {
     // One that dials in is trusted with no say in who may switch.
-    if (of.holdings && !context.plant.processes[process].dials) state.restore_users(of.holdings->users(), context.time());
+    if (of.holdings && !context.plant.processes[process].dials)
+      state.restore_users(of.holdings->users(), context.time());
   }
   state.restore_users(restored != nullptr ? restored->users : pb::Users(), context.time());
 

@@ -225,7 +225,8 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
   std::vector<LinkId> links_down = present(context.shared_plant->links);
   std::erase_if(links_down, std::bind_front(&Paths::link_up, &paths_));
   std::vector<LinkId> links_narrow;
-  std::ranges::copy_if(links_down, std::back_inserter(links_narrow), std::bind_front(&Paths::is_narrow, &paths_));
+  std::ranges::copy_if(links_down, std::back_inserter(links_narrow),
+                       std::bind_front(&Paths::is_narrow, &paths_));
   status_ = std::make_shared<const StatusSnapshot>(
       *context.shared_plant,
       StatusSnapshot::Contents{

@@ -19,15 +19,20 @@ constexpr const char* kNoQuorum = "this replica has no quorum, so the request wa
 // Whether its sender's limits leave nothing of it to take.
 bool is_beyond_limits(const SalvoRequest& request) {
   const auto is_cause = [](const RouteRequest& route) { return is_forbidden(route.refusal); };
-  const auto is_refused = [](const RouteRequest& route) { return !route.refusal.empty() && route.asked.empty(); };
-  return is_forbidden(request.refusal) || (std::ranges::any_of(request.routes, is_cause) &&
-                                           (request.require_all || std::ranges::all_of(request.routes, is_refused)));
+  const auto is_refused = [](const RouteRequest& route) {
+    return !route.refusal.empty() && route.asked.empty();
+  };
+  return is_forbidden(request.refusal) ||
+         (std::ranges::any_of(request.routes, is_cause) &&
+          (request.require_all || std::ranges::all_of(request.routes, is_refused)));
 }
 
 // The refusal goes on record under an id of its own. Or whoever could guess the id of another's take, as
 // automation's often can be, could have that refused too.
 SalvoCallback leave_id_free(SalvoRequest& request, SalvoCallback done) {
-  std::string own = fmt::format("refused-{:016x}", digest(fmt::format("{} {} {}", user_of(request.who), request.id, request.fingerprint)));
+  std::string own =
+      fmt::format("refused-{:016x}",
+                  digest(fmt::format("{} {} {}", user_of(request.who), request.id, request.fingerprint)));
   return [id = std::exchange(request.id, std::move(own)), done = std::move(done)](const auto& result) {
     SalvoResult answer = *result;
     answer.id = id;
@@ -74,7 +79,8 @@ void RequestTracker::submit(SalvoRequest request, SalvoCallback done) {
   if (!request.dry_run && !context_.state.history().knows(digest(request.id))) {
     if (!is_beyond_limits(request)) return wait_for_entry(std::move(request), false, std::move(done));
     done = leave_id_free(request, std::move(done));
-    if (!context_.state.history().knows(digest(request.id))) return wait_for_entry(std::move(request), false, std::move(done));
+    if (!context_.state.history().knows(digest(request.id)))
+      return wait_for_entry(std::move(request), false, std::move(done));
   }
   const auto shared = std::make_shared<const SalvoRequest>(std::move(request));
   if (shared->dry_run) return dry_run(shared, std::move(done));

@@ -13,9 +13,10 @@ void revoke_again(const Context& context, ProcessId from, const pb::Report& repo
   for (const pb::User& known : report.lost_revocations()) {
     const pb::User* user = find_user(*context.state.users(), known.name());
     if (user == nullptr || user->revoked() || user->changed() >= known.changed()) continue;
-    requests.push_back({.id = fmt::format("revoke-again-{:016x}-{}", digest(user->name()), context.log->epoch()),
-                        .who = "a revocation that the log had lost",
-                        .intent = ask::Revoke{user->name()}});
+    requests.push_back(
+        {.id = fmt::format("revoke-again-{:016x}-{}", digest(user->name()), context.log->epoch()),
+         .who = "a revocation that the log had lost",
+         .intent = ask::Revoke{user->name()}});
   }
   for (SalvoRequest& request : requests) tracker.submit(std::move(request), [](const auto&) {});
 }

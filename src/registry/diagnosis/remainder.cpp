@@ -12,7 +12,8 @@ namespace {
 
 std::string loss_of(const Destination& destination, const Route& route, const std::string& cause) {
   const bool is_fallback = std::ranges::count(destination.fallbacks, route) != 0;
-  return fmt::format("\"{}\" would lose {}: {}", destination.name, is_fallback ? "a fallback" : "its output", cause);
+  return fmt::format("\"{}\" would lose {}: {}", destination.name, is_fallback ? "a fallback" : "its output",
+                     cause);
 }
 
 // Links that are up may still lose or delay packets, which only the destination's node can tell.
@@ -194,7 +195,8 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
           judged->empty() && plays
               ? left_on_failing_plane(*status.contents().observations[id], route, had, left)
               : *judged;
-      if (!cause.empty() && harm.objection.empty()) harm.objection = loss_of(plant.destinations[id], route, cause);
+      if (!cause.empty() && harm.objection.empty())
+        harm.objection = loss_of(plant.destinations[id], route, cause);
       loses = loses || !cause.empty();
       weakens = weakens || (had == PlaneSet{} && left != PlaneSet{});
     }

@@ -76,7 +76,9 @@ bool Scope::has(const registry::PossibleRoutes& possible) const {
   return std::ranges::binary_search(retimed_, possible.destination) || is_affected(possible.timeline.base) ||
          std::ranges::any_of(possible.timeline.takes, is_affected, &Take::flows) ||
          std::ranges::any_of(possible.strays(), is_affected) ||
-         std::ranges::any_of(destination.fallbacks, [&](const Route& route) { return is_affected({route.begin(), route.end()}); });
+         std::ranges::any_of(destination.fallbacks, [&](const Route& route) {
+           return is_affected({route.begin(), route.end()});
+         });
 }
 
 }  // namespace fabric::diagnosis

@@ -306,7 +306,7 @@ class Inquiry {
                                             "a foreign receiver, whose output cannot be checked",
                                             "degraded: it keeps losing frames, or cannot send them",
                                             "not playing what was last taken, since that take failed",
-"on a fallback, since its source failed"};
+                                            "on a fallback, since its source failed"};
     out_.status = status;
     out_.summary = fmt::format(
         "\"{}\" {} {}{}", spec_.name, tense, kStates[static_cast<int>(status)],

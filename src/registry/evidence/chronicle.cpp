@@ -113,8 +113,8 @@ void Chronicle::observe(PlantTime now, DestinationId destination,
   const Observation& was = *event.was;
   const bool rerouted = was.active != seen->active;
   const bool idle = std::ranges::none_of(was.active, is_flow) || std::ranges::none_of(seen->active, is_flow);
-  if (was.mark != seen->mark || was.standin.rank != seen->standin.rank || was.marked_level != seen->marked_level ||
-      (rerouted && (was.mark != Mark::none || idle)))
+  if (was.mark != seen->mark || was.standin.rank != seen->standin.rank ||
+      was.marked_level != seen->marked_level || (rerouted && (was.mark != Mark::none || idle)))
     add(Topic::mark, event);
   if (was.protection != seen->protection || (rerouted && was.protection != Protection::both))
     add(Topic::plane, event);
@@ -142,8 +142,8 @@ void Chronicle::note_blemish(const pb::Blemish& blemish) {
   const Destination& destination = plant_.destinations[blemish.destination()];
   const FrameNumber last = decode_frame(blemish.last_frame());
   Observation seen{.active = decode_flows(blemish.active()),
-                         .mark = decode_enum(blemish.mark(), kLastMark),
-                         .marked_level = static_cast<std::uint8_t>(blemish.marked_level())};
+                   .mark = decode_enum(blemish.mark(), kLastMark),
+                   .marked_level = static_cast<std::uint8_t>(blemish.marked_level())};
   // The run does not say which flows stood in, and `why` asks only what failed.
   if (blemish.covered()) seen.standin = {seen.active, 1, seen.mark, seen.marked_level};
   const FrameNumber now = first_due(destination, surveyed_);

@@ -95,7 +95,8 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
     latest.gateways =
         std::make_shared<std::vector<pb::GatewayReport>>(report.gateways().begin(), report.gateways().end());
   if (!report.contents().empty())
-    latest.contents = std::make_shared<std::vector<pb::Content>>(report.contents().begin(), report.contents().end());
+    latest.contents =
+        std::make_shared<std::vector<pb::Content>>(report.contents().begin(), report.contents().end());
   latest.unanswering.assign(report.unanswering().begin(), report.unanswering().end());
   latest.unheard.assign(report.unheard().begin(), report.unheard().end());
   latest.silent.assign(report.silent().begin(), report.silent().end());

@@ -32,7 +32,7 @@ struct LatestReport {
   std::shared_ptr<const std::vector<FlowId>> absent;       // sorted; null if there are none
   std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
   std::shared_ptr<const std::vector<pb::GatewayReport>> gateways;  // null if there are none
-  std::shared_ptr<const std::vector<pb::Content>> contents;  // likewise; in order of flow
+  std::shared_ptr<const std::vector<pb::Content>> contents;        // likewise; in order of flow
   std::string version;
   double cpu_share = 0;                // of its host
   std::vector<ProcessId> unanswering;  // replicas that it cannot reach, or cannot hear

@@ -17,7 +17,17 @@
 
 namespace fabric {
 
-enum class Liveness : std::uint8_t { live, pending, marked, stale, idle, unverified, degraded, failed, fallback };
+enum class Liveness : std::uint8_t {
+  live,
+  pending,
+  marked,
+  stale,
+  idle,
+  unverified,
+  degraded,
+  failed,
+  fallback
+};
 
 // These numbers are stored, in the as-run log.
 enum class Progress : std::uint8_t {
@@ -131,7 +141,7 @@ class StatusSnapshot {
     Measurements measured;
     std::vector<LinkId> links_down;
     std::vector<LinkId> links_narrow;  // of those
-    std::vector<Nanos> stalls;  // by process, or none: the longest that each keeps having
+    std::vector<Nanos> stalls;         // by process, or none: the longest that each keeps having
     std::shared_ptr<const OverbookedLinks> overbooked = std::make_shared<OverbookedLinks>();
     std::vector<ProcessId> unadopted;  // the nodes of that standing
     std::shared_ptr<const registry::NumberedNames> numbered = std::make_shared<registry::NumberedNames>();

@@ -26,7 +26,8 @@ std::map<FlowTrees::Way, Crossing> crossings_of_full_ways(const Context& context
   for (const DestinationId id : present(plant.destinations)) {
     const Destination& destination = plant.destinations[id];
     Flows flows = whole_flows(context.evidence.observation(id)->active);
-    for (const Route& fallback : destination.fallbacks) flows.insert(flows.end(), fallback.begin(), fallback.end());
+    for (const Route& fallback : destination.fallbacks)
+      flows.insert(flows.end(), fallback.begin(), fallback.end());
     for (const FlowId flow : flows) {
       for (const Plane plane : kPlanes) {
         if (!is_flow(flow) || !destination.planes.has(plane)) continue;

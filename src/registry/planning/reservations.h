@@ -82,7 +82,7 @@ class Reservations {
   Paths paths_;         // the same, less the routers that the log has drained
   std::optional<std::pair<std::uint64_t, Revision>> followed_;  // the version of both
   Admission admission_;
-  std::vector<Claims> claims_;  // by destination, sorted
+  std::vector<Claims> claims_;                               // by destination, sorted
   std::vector<std::pair<DestinationId, FlowId>> fallbacks_;  // reserved apart, since no take frees them
   std::vector<PlantTime> next_cut_;
   std::vector<std::uint32_t> expected_;  // by destination: a bit for each level that such a take sets

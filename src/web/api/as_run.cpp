@@ -21,7 +21,7 @@ constexpr std::pair<std::string_view, std::string_view> kActionsAndResults[] = {
                                                                                 {"outage", "unheard"},
                                                                                 {"outage", "heard"},
                                                                                 {"apply", "removed"},
-{"outage", "fallback"}};
+                                                                                {"outage", "fallback"}};
 
 // By Gap::Cause.
 constexpr std::pair<std::string_view, std::string_view> kGapResultsAndReasons[] = {

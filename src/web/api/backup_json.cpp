@@ -235,7 +235,9 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
     const bool follows_log = !shuns(status.contents().latest[destination.node].era, status.contents().era);
     const bool unreported = follows_log && before[id] != routes[id];
     const Flows& route = status.contents().observations[id]->active;  // a restore moves no fallback
-    const auto now = unreported ? std::span(before[id].data(), before[id].size()) : seen.fallback.empty() ? seen.active : std::span(route.data(), route.size());
+    const auto now = unreported              ? std::span(before[id].data(), before[id].size())
+                     : seen.fallback.empty() ? seen.active
+                                             : std::span(route.data(), route.size());
     const bool known = status.age(destination.node) <= timing::kEvidenceAge;
     if (known && std::ranges::equal(now, routes[id])) continue;
     json.open('{').key("destination").raw(names.quoted_destination(id)).key("now");

@@ -16,7 +16,7 @@ struct Backup {
   std::vector<std::string> skipped;   // why, for each route that this plant cannot play
   registry::Restored rest;            // its locks, saved salvos and settings
   std::vector<std::string> may_lose;  // of third-party receivers
-  std::string hosts;  // see KeptHosts
+  std::string hosts;                  // see KeptHosts
 };
 
 // It states the whole destination, so a level that its `source` lacks is one with nothing routed.

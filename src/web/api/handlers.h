@@ -17,10 +17,12 @@ namespace fabric::api {
 struct Front;
 
 // Everything named here must outlive the handler. Counting and `not_ready` run on the machine's thread.
-// Which hosts may dial in, as a backup holds it. That is kept outside the log. Both are unset where it is not.
+// Which hosts may dial in, as a backup holds it. That is kept outside the log. Both are unset where it is
+// not.
 struct KeptHosts {
   std::function<std::string()> save;
-  std::function<std::function<void()>(std::string_view)> read;  // throws BadRequest, or gives what restores it
+  std::function<std::function<void()>(std::string_view)>
+      read;  // throws BadRequest, or gives what restores it
 };
 
 struct ProcessView {

@@ -45,7 +45,11 @@ struct Plan {
 class Recovery : public std::enable_shared_from_this<Recovery> {
  public:
   Recovery(const ProcessView& process, Registry& registry, std::shared_ptr<const Names> names)
-      : io_(process.io), url_of_(process.url_of), hosts_(process.hosts), registry_(registry), names_(std::move(names)) {}
+      : io_(process.io),
+        url_of_(process.url_of),
+        hosts_(process.hosts),
+        registry_(registry),
+        names_(std::move(names)) {}
 
   void show_log(const Call&, web::Reply reply) {
     io_.post([self = shared_from_this(), reply = std::move(reply)](LocalTime) {

@@ -191,7 +191,8 @@ JsonText& write_moment(JsonText& json, const Plant& plant, const StatusSnapshot&
   return json;
 }
 
-void write_source(JsonText& json, const Names& names, SourceId id, const StatusSnapshot& status, bool with_peaks) {
+void write_source(JsonText& json, const Names& names, SourceId id, const StatusSnapshot& status,
+                  bool with_peaks) {
   const Plant& plant = names.plant();
   json.open('{').raw(names.source_fields(id)).key("levels").open('[');
   for (const FlowId flow : plant.sources[id].flows) json.plain(plant.flows[flow].level);
@@ -217,9 +218,13 @@ void write_process(JsonText& json, const Plant& plant, ProcessId id, const Statu
   const ProcessStatus row = status.process(id);
   json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
   json.key("site").text(process.site).key("status").plain(process_word(status, id));
-  const auto is_narrow = [&](const Port& port) { return std::ranges::count(status.contents().links_narrow, port.link) != 0; };
+  const auto is_narrow = [&](const Port& port) {
+    return std::ranges::count(status.contents().links_narrow, port.link) != 0;
+  };
   if (status.is_isolated(id)) {
-    json.key("reason").plain(std::ranges::any_of(process.ports, is_narrow) ? "its line drops full-size packets: give that link a lower mtu" : "no link for media joins it to the plant: see its neighbours' logs");
+    json.key("reason").plain(std::ranges::any_of(process.ports, is_narrow)
+                                 ? "its line drops full-size packets: give that link a lower mtu"
+                                 : "no link for media joins it to the plant: see its neighbours' logs");
   }
   if (plant.region) json.key("region").text(plant.region->name());
   if (process.role == Role::registry) json.key("leader").flag(row.leader);

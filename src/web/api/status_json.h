@@ -15,7 +15,8 @@ JsonText& write_levels(JsonText& json, const Names& names, const Destination& de
 void write_destination(JsonText& json, const Names& names, DestinationId id, const DestinationStatus& status);
 void write_third_party(JsonText& json, const ThirdParty& row);
 // Peaks change all the time, so events leave them out.
-void write_source(JsonText& json, const Names& names, SourceId id, const StatusSnapshot& status, bool with_peaks = false);
+void write_source(JsonText& json, const Names& names, SourceId id, const StatusSnapshot& status,
+                  bool with_peaks = false);
 void write_process(JsonText& json, const Plant& plant, ProcessId id, const StatusSnapshot& status);
 
 // Members that say when the snapshot was taken, and whether a quorum confirmed it.

@@ -25,7 +25,8 @@ web::Response write_why(std::string_view destination, const diagnosis::Explanati
   json.key("status").plain(why.status ? word(*why.status) : "unknown").key("summary").text(why.summary);
   if (id) write_offset(json, status.plant().destinations[*id], at.value_or(status.time()));
   if (id && !at) {
-    if (const std::string alarm = status.destination(*id).content_alarm; !alarm.empty()) json.key("content_alarm").text(alarm);
+    if (const std::string alarm = status.destination(*id).content_alarm; !alarm.empty())
+      json.key("content_alarm").text(alarm);
     OffsetNeeds needs(status.plant(), status.contents().measured, status.contents().stalls);
     write_offset_need(json, status.plant(), status.plant().destinations[*id], status.destination(*id).wanted,
                       needs);

@@ -9,8 +9,8 @@
 namespace fabric::api {
 
 inline constexpr std::string_view kRoleWords[] = {"registry", "router", "node"};
-inline constexpr std::string_view kLivenessWords[] = {"live", "pending",    "marked",   "stale",
-                                                      "idle", "unverified", "degraded", "failed", "fallback"};
+inline constexpr std::string_view kLivenessWords[] = {"live",       "pending",  "marked", "stale",   "idle",
+                                                      "unverified", "degraded", "failed", "fallback"};
 inline constexpr std::string_view kAlignmentWords[] = {"none", "proven", "assumed", "bounded", "unaligned"};
 inline constexpr std::string_view kProtectionWords[] = {"none", "single", "both"};
 inline constexpr std::string_view kPresenceWords[] = {"present", "absent", "unknown"};

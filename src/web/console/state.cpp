@@ -135,7 +135,8 @@ void write_contents(JsonText& json, const Plant& plant, const StatusSnapshot& st
   json.key("peaks").open('{');
   for (const auto& [id, peak] : peaks) json.key(std::to_string(id)).number(peak);
   json.close('}').key("content_alarms").open('{');
-  for (const SourceId id : alarmed) json.key(std::to_string(id)).text(content_alarm(status, plant.sources[id].flows));
+  for (const SourceId id : alarmed)
+    json.key(std::to_string(id)).text(content_alarm(status, plant.sources[id].flows));
   json.close('}');
 }
 

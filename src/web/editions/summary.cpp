@@ -48,7 +48,8 @@ class Comparison {
     for (const SourceId id : present(before_.sources)) {
       const Source& source = after_.sources[id];
       const auto differs = [&](FlowId flow) { return retuned[flow]; };
-      if (!source.removed && (std::ranges::any_of(source.flows, differs) || source.alarms != before_.sources[id].alarms))
+      if (!source.removed &&
+          (std::ranges::any_of(source.flows, differs) || source.alarms != before_.sources[id].alarms))
         found_.push_back({"retune", "source", source.name});
     }
   }
@@ -57,7 +58,9 @@ class Comparison {
     for (const DestinationId id : present(before_.destinations)) {
       const Destination& row = after_.destinations[id];
       if (!row.removed && (row.unaligned_levels != before_.destinations[id].unaligned_levels ||
-                           row.priority != before_.destinations[id].priority || row.fallbacks != before_.destinations[id].fallbacks || row.fallback_rule != before_.destinations[id].fallback_rule))
+                           row.priority != before_.destinations[id].priority ||
+                           row.fallbacks != before_.destinations[id].fallbacks ||
+                           row.fallback_rule != before_.destinations[id].fallback_rule))
         found_.push_back({"retune", "destination", row.name});
     }
   }

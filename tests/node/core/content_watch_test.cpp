@@ -16,13 +16,15 @@ class WatchedPicture : public testing::TestWithParam<std::uint32_t> {
     for (const PlantTime end = now + time; now < end; now += 40ms) {
       Canvas canvas(format, picture);
       for (std::size_t row = 0; row < format.height; ++row)
-        canvas.fill({0, row, canvas.width(), 1}, {static_cast<std::uint8_t>(luma + dice() % (noise + 1)), 128, 128});
+        canvas.fill({0, row, canvas.width(), 1},
+                    {static_cast<std::uint8_t>(luma + dice() % (noise + 1)), 128, 128});
       watch.see(now, picture);
     }
     return watch.fault(now);
   }
 
-  const Format format{.essence = Essence::video, .rate = {25, 1}, .width = 320, .height = 180, .depth = GetParam()};
+  const Format format{
+      .essence = Essence::video, .rate = {25, 1}, .width = 320, .height = 180, .depth = GetParam()};
   std::vector<std::uint8_t> picture = std::vector<std::uint8_t>(format.max_frame_bytes());
   ContentWatch watch{format, {}};
   PlantTime now{1'800'000'000s};

@@ -283,14 +283,16 @@ class LostRevocation : public Users {
     run(1s);
     for (const ProcessId id : {plant.replicas[0], plant.replicas[1]}) sim.kill(id, true);
     tap = [this](ProcessId from, ProcessId to, std::string_view) {
-      return are_heard || (plant.processes[from].role == Role::registry && plant.processes[to].role == Role::registry);
+      return are_heard ||
+             (plant.processes[from].role == Role::registry && plant.processes[to].role == Role::registry);
     };
     sim.start(survivor);
     run(3s);
     on(survivor, [=, this](LocalTime now) { registry(survivor).fetch_holdings(now); });
     run(1s);
     on(survivor, [=, this](LocalTime now) {
-      registry(survivor).start_epoch(now, nullptr, [](bool) {}, log::Beginning::forced);
+      registry(survivor).start_epoch(
+          now, nullptr, [](bool) {}, log::Beginning::forced);
     });
     run(50ms);
   }
