@@ -42,7 +42,17 @@ Shared tokens and users with no patterns match nothing. Take times were not meas
 
 A shared token that claims a user's name is recorded as unproven, and not refused. The command line sends `$USER`, so a refusal would lock an administrator out of `admin.token` the moment that they enrolled themselves.
 
+## A refusal's id
+
+A refused take used up its id, so a freelancer could spoil another's take by sending it first. Dropping the record would hide the attempt. Letting a second sender replace it would give one id two outcomes in the log.
+So the first replica puts the refusal on record under an id made from the sender's name and the request. A look-up of the id that was sent finds nothing, which is true.
+
+## A revocation that the log loses
+
+A forced recovery merges the lists that the nodes hold. That misses the nodes which are heard only afterwards, and the new epoch's list would then overwrite theirs.
+So a process that is given an older record than it had, with a token that it knew to be ended, keeps that user revoked and says so in its reports. The leader then revokes again. A venue's word is taken for neither.
+
 ## What is left
 
-A forced recovery that loses the log's end can lose a revocation, though nodes may hold the later list. Taking it from their holdings would close that.
+Processes keep the list only in memory, so a revocation is still lost if every one that knew of it has restarted. A refused lock or undo, or a take that only the leader knows to refuse, still uses up its id.
 A process with the plant's certificate can still send a take with no caller, and so with no limits.

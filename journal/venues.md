@@ -62,3 +62,12 @@ with blue then given another address, and with red back. The output lost no fram
 
 - With encryption on, the end that waits to be called sent nothing, so a NAT on a link with no `dial` was again named in no log. It now knocks once a second.
 - "No link up" was the first idea of `isolated`. It misses a truck with its own router, whose links to its nodes are up. The test is now whether a process is joined to the largest part.
+
+## Lines that drop full-size packets
+
+Clocks and hellos are small, so such a line was `up` and its node `alive` with no picture crossing. Padding every hello would take the line down altogether, and with it the only way to send the venue a lower `mtu`.
+So a padded probe goes ahead of the hellos, five times a second. After 16 hellos in a row whose probes were lost, the link is down for media, and control crosses it in packets of 576 bytes. Only dialled links are probed.
+
+## A rebuilt plant
+
+The roster is outside the log, so backups lacked it. They now hold it, and a restore merges it as a hub's is merged. It has no secret: the keys follow from `link.key`.

@@ -12,12 +12,12 @@ namespace json = boost::json;
 
 // Each item is an array of its fields, in the order that these give for both saving and loading.
 auto fields(Finding& f) {
-  return std::tie(f.frame, f.flaw, f.mark, f.marked_levels, f.clock_levels, f.skew, f.parts, f.due, f.seen,
-                  f.fallback, f.fallback_marks);
+  return std::tie(f.frame, f.flaw, f.mark, f.marked_levels, f.clock_levels, f.skew, f.parts, f.due, f.seen);
 }
 auto fields(FrameSpan& run) {
   return std::tuple_cat(fields(static_cast<Finding&>(run)),
-                        std::tie(run.end, run.last_due, run.latest, run.route, run.route_known));
+                        std::tie(run.end, run.last_due, run.latest, run.route, run.route_known, run.fallback,
+                                 run.fallback_marks));
 }
 auto fields(Exchange& e) {
   return std::tie(e.method, e.target, e.body, e.via, e.due, e.answered, e.status, e.reply);
@@ -87,6 +87,7 @@ void Tape::load(const json::value& record) {
   for (const auto& run : record.at("runs").as_array()) {
     runs_.push_back(load_item<FrameSpan>(run));
     if (runs_.back().route + levels_ > flows_.size()) throw std::invalid_argument("a frame has no route");
+    if (runs_.back().fallback > fallbacks_) throw std::invalid_argument("a frame has an unknown fallback");
   }
   for (const auto& repeat : record.at("repeats").as_array()) repeats_.push_back(load_item<Finding>(repeat));
   for (const auto& stated : record.at("offsets").as_array())

@@ -77,7 +77,8 @@ class Tape {
  public:
   explicit Tape(const Destination& destination)
       : grid_(destination.rate, destination.link_offset, std::make_shared<Slews>()),
-        levels_(destination.levels.size()) {}
+        levels_(destination.levels.size()),
+        fallbacks_(destination.fallbacks.size()) {}
 
   // Frames that were passed over since the last call get `gap` as their flaw.
   void add(const Finding& finding, std::span<const FlowId> route, Flaw gap);
@@ -128,6 +129,7 @@ class Tape {
 
   Grid grid_;
   std::size_t levels_;
+  std::size_t fallbacks_;
   Nanos last_offset_ = Nanos::min();
   std::vector<FrameSpan> runs_;
   std::vector<FlowId> flows_;

@@ -1,1 +1,1 @@
-fabric_test(node fabric_node)
+fabric_test(node fabric_node fabric_signal)

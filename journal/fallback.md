@@ -1,0 +1,55 @@
+# Fallbacks, and alarms for content
+
+## The problem
+
+A model that tried 0.8.0 as a buyer would found no backup source or slate. A dead camera left its outputs black until someone took another, a black and silent one was `live`,
+and an SRT output sent no pictures for the whole of an outage.
+
+## Who decides
+
+| Option | Why not |
+|---|---|
+| The registry takes the fallback | It needs the registry, which a station behind two dead lines has not got. It also takes a report and a commit: about 0.3 s. |
+| A standing take on the timeline, which the node fires | Every rule of takes (locks, cancels, put-backs, undo, restarts) would need a case for it, and the return is a second take that nobody asked for. |
+| **A changeover over the crosspoint** | The route never changes, so none of those rules is touched. |
+
+Only the last was built. The list is in the plant file, so it is committed as an edition, judged as routes are, and known to a node that is cut off. The price is that only an admin can change it.
+A verb of its own would let operators do so within their limits. It would need the list on the timeline, and in backups and recoveries.
+
+**A take's frame always shows the take.** Otherwise the record could say `cut` of a source that never aired. It costs one marked frame when a take leaves a dead picture routed.
+It also lets the judge read every frame of a fallback as a frame that the last seen route lost, so all its checks of cuts, status and the as-run log apply unchanged.
+A take that changes nothing is the exception: automation repeats those, and each would flash black. It ends the fallback only if the source is there.
+
+## Joined beforehand
+
+A fallback that is joined only when it is needed costs no capacity. But it then comes a round trip and a link offset late, over a link that has just had trouble, and may be dead itself.
+It must be reserved either way. So it is always joined, and a slate on the destination's own node costs no link anything.
+Its reservations are kept apart from the takes', since admission counts on a take's freeing the flows that it replaces.
+
+## When
+
+- **Three frames, and not one.** The fallback is there for the very first lost frame. But then each stray loss would become 2 s of slate. In the drill the fourth frame is the fallback's.
+- **A second rule for fitful sources.** One that loses two frames in three never loses three in a row.
+- **The picture, by default.** The promise is to keep the picture where muting would do, so lost commentary must not bring up a slate unless the owner says so.
+- **Better sources are watched only while they show life.** A local slate is ready before a far source, so the frame waits for that until it is due. If it did so for a dead one, every frame of a long outage would lose its 8 ms of slack.
+- **The wait doubles**, as a route's damping does. Stray losses do not restart it, or a lossy line could never come back.
+
+## What the judge asks
+
+`needless_fallback`, `no_fallback`, `flapped` and `false_fallback`, with an excuse for each frame from every source before the one that plays. Four planted bugs show that it bites.
+Of the first 360 seeds with the feature in the draw, one failed (2100000001146, `not_healed`). It fails alike with its fallbacks taken out: two-clock sound stays muted after a venue's second power cut.
+The judge cannot follow an edition that changes a destination's fallbacks.
+
+## Content
+
+It is measured at the source's node, since Larkspur has four times as many destinations as sources, and a source that nobody watches must raise its alarm too.
+The test signal is left out: its content is known. So Larkspur makes no watch, and pays one branch for each run of sound and each frame.
+
+FIGURES
+
+A whole picture's hash would find only an exact freeze, and misses one that is coded again upstream. Points with a leeway find both, but take a still graphic for a freeze, as any probe does.
+Alarms take no fallback, since black and silence are often meant. They are not in the as-run log, and another region's destinations do not show them.
+
+## An SRT output
+
+A node's `black_frame` covers only one cause. The gateway now fills any gap, also while its node is down. It counts the gap in its own turns and not in time, or a stall of the gateway would put black over pictures that were waiting in its socket.
