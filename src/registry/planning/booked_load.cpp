@@ -38,8 +38,12 @@ Unbooked find_unbooked(const Plant& plant, BookedLoad& load, const TimelineOf& t
     for (const Take& cue : timeline.takes) {  // which holds its room from when it is accepted
       if (!cue.immediate) flows.insert(flows.end(), cue.flows.begin(), cue.flows.end());
     }
+    Flows fallbacks;  // which stay, booked or not
+    for (const Route& route : plant.destinations[id].fallbacks)
+      fallbacks.insert(fallbacks.end(), route.begin(), route.end());
+    flows.insert(flows.end(), fallbacks.begin(), fallbacks.end());
     for (const FlowId flow : whole_flows(flows)) {
-      if (!is_flow(flow) || load.is_booked(id, flow, now)) continue;
+      if (!is_flow(flow) || (load.is_booked(id, flow, now) && !uses_flow(fallbacks, flow))) continue;
       for (const Plane plane : kPlanes) {
         for (const BookedLoad::Way way : load.ways_to(id, {flow, plane})) {
           if (only != nullptr ? only->footprint.contains(way) : !load.holds_on(way).empty())

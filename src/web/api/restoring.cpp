@@ -186,6 +186,9 @@ class Restoring {
 void reserve_all(const Plant& plant, std::span<const Route> routes, Admission& admission) {
   for (const DestinationId id : present(plant.destinations)) {
     for (const FlowId flow : routes[id]) admission.reserve(id, flow, Use::playing);
+    for (const Route& fallback : plant.destinations[id].fallbacks) {
+      for (const FlowId flow : fallback) admission.reserve(id, flow, Use::planned);
+    }
   }
 }
 

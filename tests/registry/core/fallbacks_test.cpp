@@ -36,8 +36,9 @@ TEST(FallbackRoom, AFileOrAChangeThatHasNoneIsRefused) {
   Narrow rig(kRoomForTwo);
   const auto objection = [&](std::string_view list) {
     const auto status = rig.status(rig.leader());
+    const std::vector<std::int64_t> up(rig.plant.links.size(), 1);
     const auto next = next_edition(status->plant(), 0, file(list).edition.text, status->time(), {});
-    return diagnosis::judge_change(status->plant(), *next, *status, {}, 1'000'000).objection;
+    return diagnosis::judge_change(status->plant(), *next, *status, up, 1'000'000).objection;
   };
   EXPECT_EQ(objection(R"("cam2", "black")"), "");
   EXPECT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
