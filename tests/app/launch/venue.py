@@ -131,8 +131,9 @@ class Venue(unittest.TestCase):
         """All that crosses the studio's cable until they have come out of the gallery a thousand times."""
         frames: list[bytes] = []
         done = threading.Event()
-        tap = self.enterContext(socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3)))
-        tap.bind(("wan", 0))
+        # With a protocol before it is bound, it would also hear the gallery's own output on loopback.
+        tap = self.enterContext(socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0))
+        tap.bind(("wan", 3))
 
         def listen() -> None:
             while not done.is_set():
