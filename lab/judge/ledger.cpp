@@ -377,7 +377,8 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     const std::string_view reason = text(field(routes[i], "reason"));
     const bool was_bounded = rescheduled && !salvo.asked_frame &&
                              (named - planned) * grid.period() <= kWidestBounds &&
-                             (reason.find("was picked") != std::string_view::npos ||
+                             ((reason.find("was picked") != std::string_view::npos && !take.named.empty() &&
+                               named < take.named.back()) ||
                               reason.find("its entry allowed") != std::string_view::npos);
     if (named < planned || (named != planned && !rescheduled)) unexplained_frames_.emplace_back(&take, named);
     name_frame(take, planned);

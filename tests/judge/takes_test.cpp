@@ -287,7 +287,7 @@ TEST(Takes, ATakeOverNeedsBothUnderWayTogetherAndARecordThatSaysSo) {
     EXPECT_THAT(forged, testing::IsSupersetOf({"lost_change", "false_live"}));
 }
 
-TEST(Takes, ARouteIsEarlierThanItsSalvoOnlyByAPickWithinTheBounds) {
+TEST(Takes, ARouteIsNeverEarlierThanItsSalvo) {
   const auto judged = [](std::int64_t sent, std::int64_t bound, const std::string& reason) {
     Stage stage;
     stage.post("a", sent, "accepted", bound,
@@ -295,7 +295,7 @@ TEST(Takes, ARouteIsEarlierThanItsSalvoOnlyByAPickWithinTheBounds) {
     return kinds(play(stage, {{20, "mon1", "cam2"}}));
   };
   const std::string picked = "it cut on a frame that was picked while its node was out of touch";
-  EXPECT_THAT(judged(10, 30, picked), IsEmpty());
+  EXPECT_THAT(judged(10, 30, picked), testing::Contains("misnamed"));
   EXPECT_THAT(judged(10, 30, "it was late"), testing::Contains("misnamed"));
   EXPECT_THAT(judged(10, 100, picked), testing::Contains("misnamed"));
   EXPECT_THAT(judged(26, 30, picked), testing::Contains("wrong_source")) << "it cut before it was asked for";
