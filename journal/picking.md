@@ -39,7 +39,18 @@ All are simulated, with the weather of `slow-spells` and four salvos of 60 route
 The first row's seed 3 lost 145,000 frames, against about 200 in every other run. That was not traced, and should not be counted as arming's cost.
 On seeds 1 and 2, for 20 s with half as many salvos, arming's medians were 87 and 67 ms, and the last row's 74 and 65. The run by offers on seed 3 also ended with protection not restored.
 
-SPEED
+## Cutting the margin
+
+[On 44 machines](where-the-time-goes-2.md) the cut came 82 ms after the last node was ready. The pick's entry now says when it was made and what set its frame, and so do `fabric why --salvo` and `bench/across.py`.
+These runs are `slow-spells` with its three starved hosts losing 35% of their time in stalls of up to 60 ms, and four salvos of 60 routes a second, for 20 s of seed 3. **That gave 48 ms, and so does not reproduce the 82.**
+
+| Margin | Ready to cut: median, 90%, ms | Frames set by hold-ups, of 79 | Big salvos failed, of 80; median, ms |
+|---|---|---|---|
+| up to two frames, if each spares 3% a miss | 48, 59 | 57 | 0; 82 |
+| **one frame, and only for nodes with under 8 ms in hand** | 38, 46 | 19 | 2; 75 |
+| none | 33, 42 | 0 | 3; 68 |
+
+The last two rows also stop taking one slow entry and one slow answer for distance, at a node where such hold-ups are common. No salvo failed away from the starved hosts. One seed of 80 salvos says little of a share of 1%.
 
 ## Two false answers
 
