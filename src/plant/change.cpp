@@ -29,7 +29,8 @@ void number(Ids& ids, const Table& table, const NameIds& known, const std::strin
 // cannot be overlooked.
 auto fixed_fields(const Destination& destination) {
   const auto& [name, label, node, rate, link_offset, planes, removed, levels, first_route, pruned_of_several,
-               stated_offset, offset_changes, tolerance, unaligned_levels, priority] = destination;
+               stated_offset, offset_changes, tolerance, unaligned_levels, priority, fallbacks,
+               fallback_rule] = destination;
   return std::tie(rate, planes, tolerance);
 }
 
@@ -165,6 +166,7 @@ class Numberer {
     source.label = known.label;
     source.flows = known.flows;
     source.standby = known.standby;
+    source.alarms = known.alarms;
     return same_flows && source == known;
   }
 
@@ -190,6 +192,7 @@ void compare_settings(const Plant& running, const Plant& next, std::vector<std::
     settings["tick"] = plant.tick == choose_tick(plant) ? 0 : plant.tick.count();
     settings["house_rate"] = frame_period(plant.house_rate).count();
     settings["allow_faults"] = plant.allow_faults ? 1 : 0;
+    settings["pick_frames"] = plant.pick_frames ? 1 : 0;
     const PanelSpec panels = plant.panels ? *plant.panels : PanelSpec{};
     // With no port to tell it by, this shows whether the replicas run their thread for panels.
     if (plant.panels && !panels.swp08_port && !panels.videohub_port && !panels.tally_port)

@@ -66,6 +66,11 @@ void print_phases(const json::value& salvo) {
                              had.is_null() ? "has not said that it had its " + step
                                            : fmt::format("had its {} after {} ms", step, ms(had)));
   }
+  if (const json::value* pick = phases.as_object().if_contains("pick")) {
+    std::cout << fmt::format("Its frame was picked after {} ms, and was set by: {} ({}).\n",
+                             ms(pick->at("made_ms")), text_of(*pick, "set_by"),
+                             printable_line(text_of(*pick, "node")));
+  }
   const double frame_ms = frame.is_number() ? frame.to_number<double>() : 0;
   double length_ms = std::max(frame_ms, 1.0);
   for (const json::value& node : nodes) {
@@ -102,7 +107,8 @@ Exit explain_salvo(const ClientOptions& client, const std::string& id) {
 struct Why {
   void declare(CLI::App& app) {
     auto* output = app.add_option("destination", destination, "The output to explain");
-    auto* past = app.add_option("--at", at, "In the past: a time of the plant's day, or how long ago");
+    auto* past =
+        app.add_option("--at", at, "In the past: a time of the plant's day, with any date, or how long ago");
     past->type_name("TIME");
     app.add_option("--salvo", salvo, "Show where this salvo's time went instead")
         ->type_name("ID")
@@ -119,7 +125,8 @@ struct Why {
         replicas.read("/api/v1/destinations/" + percent_encoded(destination) + "/why" + query).body;
     client.json ? print_json(why) : print_explanation(why);
     if (why.at("status") == "unknown") return Exit::unknown;
-    return why.at("status") == "live" ? Exit::ok : Exit::unhealthy;
+    return why.at("status") == "live" && !why.as_object().contains("content_alarm") ? Exit::ok
+                                                                                    : Exit::unhealthy;
   }
 
   std::string destination;

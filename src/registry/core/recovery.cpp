@@ -312,12 +312,18 @@ log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Resto
     const std::set<SalvoKey> spared = cancel_relayed(context, state);
     const SalvoResult salvo = salvo_of(context, state, *restored, spared);
     if (restored->library) state.restore_library(*restored->library);
+    if (restored->bookings) state.set_bookings(*restored->bookings);
     state.set_numbered(with_later_names(restored->numbered, *state.numbered()));
     if (restored->settings) replace_settings(context, state, *restored, salvo.time);
     restore_routes(context, state, *restored, salvo, spared);
     if (restored->locks) restore_locks(state, *restored);
   }
   doubt_inputs(state, context.time());
+  for (const auto& [process, of] : context.gleanings.all()) {
+    // One that dials in is trusted with no say in who may switch.
+    if (of.holdings && !context.plant.processes[process].dials)
+      state.restore_users(of.holdings->users(), context.time());
+  }
   state.restore_users(restored != nullptr ? restored->users : pb::Users(), context.time());
 
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
