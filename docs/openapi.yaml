@@ -257,6 +257,10 @@ paths:
     get:
       operationId: listGateways
       summary: Every gateway, as its node last reported it
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {name: site, in: query, description: Patterns for its node's site, schema: {type: string}}
+        - {name: status, in: query, description: "Statuses, separated by commas", schema: {type: string}}
       responses:
         "200":
           description: A stale gateway has no figures. Counts are from its start

@@ -52,11 +52,15 @@ void decode(AVCodecContext& decoder, const AVPacket& packet, const std::function
   av_checked(received == AVERROR(EAGAIN) ? sent : received, "cannot decode");
 }
 
-Coder open_picture_encoder(const Format& format, bool hevc, std::int64_t bit_rate, int group) {
+Coder open_picture_encoder(const Format& format, bool hevc, std::int64_t bit_rate, int group, AVPixelFormat pixels) {
   Coder encoder = new_coder(avcodec_find_encoder_by_name(hevc ? "libx265" : "libx264"));
   encoder->width = static_cast<int>(format.width);
   encoder->height = static_cast<int>(format.height);
-  encoder->pix_fmt = AV_PIX_FMT_YUV420P;
+  encoder->pix_fmt = pixels;
+  if (format.interlaced) {
+    encoder->flags |= AV_CODEC_FLAG_INTERLACED_DCT | AV_CODEC_FLAG_INTERLACED_ME;
+    encoder->field_order = AV_FIELD_TT;
+  }
   encoder->colorspace = AVCOL_SPC_BT709;
   encoder->framerate = {static_cast<int>(format.rate.num), static_cast<int>(format.rate.den)};
   encoder->time_base = av_inv_q(encoder->framerate);
@@ -82,10 +86,15 @@ Coder open_sound_encoder(int channels) {
 }
 
 void encode(AVCodecContext& encoder, const AVFrame& frame, std::int64_t pts,
-            const std::function<void(AVPacket&)>& take) {
+            const std::function<void(AVPacket&)>& take, Bytes captions) {
   const Frame stamped = owned(av_frame_clone(&frame), av_frame_free);
   stamped->pts = pts;
   stamped->pict_type = AV_PICTURE_TYPE_NONE;
+  av_frame_remove_side_data(stamped.get(), AV_FRAME_DATA_A53_CC);  // which a repeated picture would repeat
+  if (!captions.empty()) {
+    const AVFrameSideData* added = av_frame_new_side_data(stamped.get(), AV_FRAME_DATA_A53_CC, captions.size());
+    if (added != nullptr) std::ranges::copy(captions, added->data);
+  }
   av_checked(avcodec_send_frame(&encoder, stamped.get()), "cannot encode");
   const auto packet = owned(av_packet_alloc(), av_packet_free);
   while (avcodec_receive_packet(&encoder, packet.get()) >= 0) take(*packet);

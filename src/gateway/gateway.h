@@ -3,8 +3,8 @@
 
 #include <condition_variable>
 
+#include "gateway/incoming_feed.h"
 #include "gateway/plain_rtp.h"
-#include "gateway/srt_link.h"
 #include "gateway/steady_sink.h"
 
 namespace fabric::gateway {
@@ -19,9 +19,10 @@ class Gateway {
 
  private:
   void take_sound(std::size_t level, const Format& from, const Format& to, const wire::RtpPacket& packet);
-  void stay_connected();
+  void open_output(const GatewaySpec& spec, const GatewayLevels& out);
+  void open_input(const GatewayLevels& in, const GatewayLevels& out, AVPixelFormat pixels);
+  void report_feeds(pb::GatewayReport& report);
   void keep_sending();
-  void receive_feed(const GatewayLevels& source);
   void play_feed(const GatewayLevels& source);
   void take_picture_packet(const Format& format, const wire::RtpPacket& packet);
   void repeat_picture(Rate from, const Frame& picture);
@@ -31,16 +32,20 @@ class Gateway {
   void work_on_pictures();
 
   std::string name_;
-  Format picture_;  // of the output
+  Format picture_;  // of the output, with a whole picture for each field
   Counts counts_;
-  std::uint64_t reported_pictures_ = 0, reported_overruns_ = 0;
+  std::uint64_t reported_pictures_ = 0, reported_sounds_ = 0, reported_overruns_ = 0;
   TrueTime overran_at_;
-  std::unique_ptr<SrtLink> link_;
+  std::atomic<std::uint64_t> sounds_ = 0;  // that have been passed on
+  CaptionQueue captions_;
+  std::unique_ptr<SrtLink> link_;  // if it sends a feed
   std::unique_ptr<Sink> sink_;
   SteadySink* steady_ = nullptr;  // that, if it sends a feed
 
+  std::unique_ptr<IncomingFeed> main_, backup_;
   std::mutex feed_mutex_;
-  std::unique_ptr<Synchroniser> synchroniser_;
+  bool on_backup_ = false;
+  bool is_other_whole_ = false;  // the feed that does not play
   std::map<std::string, std::string> sound_faults_;  // by level, since the last report
 
   std::unique_ptr<PictureReader> reader_;

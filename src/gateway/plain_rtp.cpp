@@ -69,11 +69,13 @@ class RtpSender {
 
 class RtpWriter final : public Sink {
  public:
-  RtpWriter(const GatewayLevels& levels, Counts& counts)
-      : format_(levels.video.format), counts_(counts), video_(levels.video.edge, counts) {
+  RtpWriter(const GatewayLevels& levels, CaptionQueue& captions, Counts& counts)
+      : format_(levels.video.format), captions_(captions), counts_(counts) {
+    if (levels.has_video()) video_ = std::make_unique<RtpSender>(levels.video.edge, counts);
+    if (levels.data) data_ = std::make_unique<RtpSender>(levels.data->edge, counts);
     if (format_.compressed()) {
       encoder_ = open_picture_encoder(format_, false, format_.max_bit_rate / 10 * 9, 1);  // it may overshoot
-    } else {
+    } else if (video_) {
       packer_ = std::make_unique<wire::VideoPacker>(format_, format_.packets_per_frame);
       groups_.resize(format_.max_frame_bytes());
     }
@@ -88,8 +90,17 @@ class RtpWriter final : public Sink {
     } else {
       send_raw(number, *picture);
     }
-    video_.flush();
+    video_->flush();
     ++counts_.pictures;
+  }
+
+  // A frame with no captions has an empty payload, or the level would be missing.
+  void put_data(FrameNumber number) override {
+    if (!data_) return;
+    std::vector<std::uint8_t> payload = write_captions(captions_.take(number, format_.rate), number, format_.rate);
+    wire::put16(payload.data(), data_->sequence() >> 16U);
+    data_->add(frame_ticks(number, format_.rate).value, true, payload);
+    data_->flush();
   }
 
   // Unless its numbers are left out too, the node takes a gap for a step of the timestamps, and mutes for
@@ -118,7 +129,7 @@ class RtpWriter final : public Sink {
     std::vector<wire::Fragment> fragments;
     wire::operations_of(format_).cut(format_, number, frame, fragments);
     for (const wire::Fragment& each : fragments)
-      video_.add(frame_ticks(number, format_.rate).value, each.ends_field,
+      video_->add(frame_ticks(number, format_.rate).value, each.ends_field,
                  Bytes(each.header).first(each.header_bytes), each.body);
   }
 
@@ -135,14 +146,17 @@ class RtpWriter final : public Sink {
     }
     std::array<std::uint8_t, kMaxRtpBytes> payload{};
     for (std::size_t n = 0; n < packer_->packet_count(); ++n) {
-      const std::size_t size = packer_->pack(n, groups_, video_.sequence(), payload.data());
-      video_.add(frame_ticks(number, format_.rate).value, packer_->ends_field(n), Bytes(payload).first(size));
+      const std::size_t size = packer_->pack(n, groups_, video_->sequence(), payload.data());
+      const bool is_second = format_.interlaced && n >= packer_->packet_count() / 2;
+      const Rate fields{2 * format_.rate.num, format_.rate.den};
+      video_->add(frame_ticks(FrameNumber{2 * number.value + (is_second ? 1 : 0)}, fields).value, packer_->ends_field(n), Bytes(payload).first(size));
     }
   }
 
   Format format_;
+  CaptionQueue& captions_;
   Counts& counts_;
-  RtpSender video_;
+  std::unique_ptr<RtpSender> video_, data_;
   std::vector<std::pair<Format, std::unique_ptr<RtpSender>>> audio_;
   Coder encoder_;
   std::int64_t encoded_ = 0;
@@ -152,8 +166,8 @@ class RtpWriter final : public Sink {
 
 }  // namespace
 
-std::unique_ptr<Sink> make_rtp_writer(const GatewayLevels& levels, Counts& counts) {
-  return std::make_unique<RtpWriter>(levels, counts);
+std::unique_ptr<Sink> make_rtp_writer(const GatewayLevels& levels, CaptionQueue& captions, Counts& counts) {
+  return std::make_unique<RtpWriter>(levels, captions, counts);
 }
 
 PictureReader::PictureReader(const Format& format)

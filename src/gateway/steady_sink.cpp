@@ -1,34 +1,35 @@
 #include "gateway/steady_sink.h"
 
-#include <cstring>
+extern "C" {
+#include <libavutil/imgutils.h>
+}
 
 #include "gateway/times.h"
 
 namespace fabric::gateway {
 namespace {
 
-Frame black_picture(const Format& format) {
+Frame black_picture(const Format& format, AVPixelFormat pixels) {
+  if (format.width == 0) return nullptr;
   Frame picture = new_frame();
   picture->width = static_cast<int>(format.width);
   picture->height = static_cast<int>(format.height);
-  picture->format = AV_PIX_FMT_YUV420P;
+  picture->format = pixels;
   av_checked(av_frame_get_buffer(picture.get(), 0), "cannot hold a picture");
-  for (int plane = 0; plane < 3; ++plane) {
-    const std::size_t rows = plane == 0 ? format.height : (format.height + 1) / 2;
-    std::memset(picture->data[plane], plane == 0 ? 16 : 128, rows * picture->linesize[plane]);
-  }
+  const std::ptrdiff_t rows[] = {picture->linesize[0], picture->linesize[1], picture->linesize[2], 0};
+  av_checked(av_image_fill_black(picture->data, rows, pixels, AVCOL_RANGE_MPEG, picture->width, picture->height), "cannot make black");
   return picture;
 }
 
 }  // namespace
 
 SteadySink::SteadySink(std::unique_ptr<Sink> sink, const Format& picture, std::vector<std::size_t> channels,
-                       std::function<FrameNumber()> now)
+                       std::function<FrameNumber()> now, AVPixelFormat pixels)
     : sink_(std::move(sink)),
       rate_(picture.rate),
       channels_(std::move(channels)),
       now_(std::move(now)),
-      black_(black_picture(picture)),
+      black_(black_picture(picture, pixels)),
       sound_(channels_.size()),
       trail_(kLongestHold / frame_period(rate_)) {}
 
@@ -82,7 +83,7 @@ void SteadySink::fill() {
   }
   // Pictures that are still being coded have not stopped, and must not hold up the sound.
   const std::unique_lock lock(pictures_.mutex, std::try_to_lock);
-  const auto until = lock ? fill_until(pictures_) : std::nullopt;
+  const auto until = lock && black_ ? fill_until(pictures_) : std::nullopt;
   if (!until) return;
   sends_black_ = true;
   if (pictures_.next < until->value - most) pictures_.next = until->value;

@@ -13,7 +13,7 @@ class SteadySink final : public Sink {
  public:
   // `channels` are those of each audio level. `now` gives the host's frame, which an input trails.
   SteadySink(std::unique_ptr<Sink> sink, const Format& picture, std::vector<std::size_t> channels,
-             std::function<FrameNumber()> now);
+             std::function<FrameNumber()> now, AVPixelFormat pixels = AV_PIX_FMT_YUV420P);
 
   void put_picture(FrameNumber number, const Frame& picture) override;
   void put_sound(std::size_t level, SampleNumber first, std::span<const float> sound) override;
@@ -38,7 +38,7 @@ class SteadySink final : public Sink {
   Rate rate_;
   std::vector<std::size_t> channels_;
   std::function<FrameNumber()> now_;
-  Frame black_;
+  Frame black_;  // null in a feed of sound alone
   Stream pictures_;
   std::vector<Stream> sound_;
   std::atomic<std::int64_t> trail_;  // of any stream, for one that has never come

@@ -56,23 +56,35 @@ void resample(const std::deque<float>& sound, double position, std::span<float> 
 
 }  // namespace
 
-// One wild timestamp moves nothing: it takes two late arrivals, or three strays, in a row.
+// The pictures that are waiting keep their turns, so that the change costs a short freeze and no black.
+void Synchroniser::begin_timeline(double now, double transit) {
+  Synchroniser next(channels_, buffer_, has_pictures_);
+  next.claims_ = std::move(claims_);
+  next.running_ = true;
+  next.delay_ = next.wanted_delay_ = transit + buffer_;
+  next.window_began_ = now;
+  for (auto& [time, picture] : pictures_) next.pictures_.emplace_back(time + delay_ - next.delay_, std::move(picture));
+  *this = std::move(next);
+}
+
+// One wild timestamp moves nothing: it takes two late arrivals, or three strays, in a row. A timestamp that has
+// run on much further than the last did, and than the clock has, is a step. A burst after a pause has none.
 bool Synchroniser::admit(double now, double time, Arrivals& arrivals, bool leads) {
   const double transit = now - time;
-  const bool stray = std::abs(transit + buffer_ - delay_) > samples_in(kFarJump);
+  const bool stepped = leads && arrivals.last && arrivals.step > 0 && arrivals.transit - transit > samples_in(kLeastStep) &&
+                       time - *arrivals.last > samples_in(kLeastStep) + 3 * arrivals.step;
+  const bool stray = stepped || std::abs(transit + buffer_ - delay_) > samples_in(kFarJump);
   arrivals.strays = stray ? std::min(arrivals.strays + 1, 3) : 0;
   if (!running_ || (stray && now - heard_ > samples_in(kLongestHold)) || (leads && arrivals.strays == 3)) {
-    Claims claims = std::move(claims_);
-    *this = Synchroniser(channels_, buffer_);
-    claims_ = std::move(claims);
-    running_ = true;
+    begin_timeline(now, transit);
     arrivals = {};
-    delay_ = wanted_delay_ = transit + buffer_;
-    window_began_ = now;
   } else if (stray) {
     return false;
   }
   heard_ = now;
+  arrivals.step = time - arrivals.last.value_or(time);
+  arrivals.last = time;
+  arrivals.transit = transit;
   const bool late = transit + buffer_ / 2 > delay_;
   if (!std::exchange(arrivals.late, late) && late) return true;
   if (late) delay_ = wanted_delay_ = transit + buffer_;
@@ -91,7 +103,8 @@ bool Synchroniser::add_picture(double now, double time, Frame picture) {
 bool Synchroniser::add_sound(double now, double time, TrackPlace place, std::span<const float> sound) {
   claims_.try_emplace(place);
   Arrivals arrivals = sound_arrivals_[place];  // a copy, since a new timeline forgets them all
-  const bool admitted = admit(now, time, arrivals, false);
+  const bool leads = !has_pictures_ && (tracks_.empty() || place <= tracks_.begin()->first);
+  const bool admitted = admit(now, time, arrivals, leads);
   sound_arrivals_[place] = arrivals;
   if (!admitted) return false;
   Track& track = tracks_[place];
@@ -108,6 +121,11 @@ bool Synchroniser::add_sound(double now, double time, TrackPlace place, std::spa
   }
   track.sound.insert(track.sound.end(), sound.begin(), sound.end());
   return true;
+}
+
+void Synchroniser::add_captions(double time, Bytes triplets) {
+  if (captions_.size() == kMostPictures) captions_.pop_front();
+  captions_.emplace_back(time, Triplets(triplets.begin(), triplets.end()));
 }
 
 void Synchroniser::expect(Claims claims) {
@@ -174,6 +192,13 @@ Synchroniser::Played Synchroniser::play(double now, std::int64_t samples) {
   const auto length = static_cast<double>(samples);
   const double time = now - delay_;
   Played played{pick(time + length / 2)};
+  played.frozen = played.picture && pictures_.size() == 1 && time - pictures_[0].first > length + 2 * picture_arrivals_.step;
+  // One with a wild timestamp must not hold up the rest.
+  for (; !captions_.empty(); captions_.pop_front()) {
+    const double ahead = captions_[0].first - time;
+    if (ahead > length / 2 && ahead < buffer_ + samples_in(kFarJump)) break;
+    std::ranges::copy(captions_[0].second, std::back_inserter(played.captions));
+  }
   steer(now, length);
   if (!played.picture && tracks_.empty()) return played;
   for (const std::size_t channels : channels_) played.sound.emplace_back(samples * channels);

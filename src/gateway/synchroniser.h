@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "gateway/captions.h"
 #include "gateway/tracks.h"
 
 struct AVFrame;
@@ -22,13 +23,14 @@ using Frame = std::shared_ptr<AVFrame>;
 
 class Synchroniser {
  public:
-  // `channels` are those of each audio level.
-  Synchroniser(std::vector<std::size_t> channels, double buffer)
-      : channels_(std::move(channels)), buffer_(buffer) {}
+  // `channels` are those of each audio level. Pictures lead it to a new timeline, or sound if it has none.
+  Synchroniser(std::vector<std::size_t> channels, double buffer, bool has_pictures = true)
+      : channels_(std::move(channels)), buffer_(buffer), has_pictures_(has_pictures) {}
 
   // These return false for a timestamp that fits nowhere.
   bool add_picture(double now, double time, Frame picture);
   bool add_sound(double now, double time, TrackPlace place, std::span<const float> sound);
+  void add_captions(double time, Bytes triplets);
 
   // Replaces the places that are owed sound. Any that is then given some is owed it too.
   void expect(Claims claims);
@@ -39,6 +41,8 @@ class Synchroniser {
     Frame picture;                              // null if there has been none lately
     std::vector<std::vector<float>> sound;      // by level; none if the whole feed has stopped
     std::map<std::size_t, std::string> faults;  // why, by each level that has none
+    bool frozen = false;  // the next picture is overdue
+    Triplets captions;
   };
   Played play(double now, std::int64_t samples);
 
@@ -46,6 +50,9 @@ class Synchroniser {
   struct Arrivals {
     int strays = 0;  // in a row
     bool late = false;
+    std::optional<double> last;  // the time of the last that was admitted
+    double transit = 0;          // likewise
+    double step = 0;             // from the one before that
   };
 
   // Samples are kept end to end, for their clock need not be that of their timestamps.
@@ -58,12 +65,14 @@ class Synchroniser {
 
   bool admit(double now, double time, Arrivals& arrivals, bool leads);
   void steer(double now, double samples);
+  void begin_timeline(double now, double transit);
   Frame pick(double middle);
   std::string fault_of(TrackPlace place) const;
   void play_track(TrackPlace place, Track& track, double time, double slew, std::span<float> out) const;
 
   std::vector<std::size_t> channels_;
   double buffer_;
+  bool has_pictures_;
   Claims claims_;
   bool running_ = false;
   double heard_ = 0;
@@ -76,6 +85,7 @@ class Synchroniser {
 
   std::deque<std::pair<double, Frame>> pictures_;
   double lean_ = 0;
+  std::deque<std::pair<double, Triplets>> captions_;
   std::map<TrackPlace, Track> tracks_;  // that have sound to play
 };
 

@@ -25,6 +25,7 @@ constexpr std::uint32_t kSoundDetails[] = {0x6A, 0x7A, 0x7B, 0x7C, 0x7F0E, 0x7F1
 // Sound that has no type of its own, such as PCM or FLAC, is listed with a language and nothing else.
 // Subtitles and teletext may have one too, but also say what they are.
 constexpr std::uint32_t kLanguage = 0x0A;
+constexpr std::uint32_t kOtherwiseNamed = 1;
 
 int pid_at(Bytes bytes, std::size_t at) { return load_big_u16(&bytes[at]) & 0x1FFF; }
 std::size_t length_at(Bytes bytes, std::size_t at) { return load_big_u16(&bytes[at]) & 0xFFF; }
@@ -43,7 +44,8 @@ std::uint32_t detail_of(Bytes descriptors) {
     has_language = has_language || tag == kLanguage;
     has_more = has_more || (tag != kLanguage && tag != kStreamTag);
   }
-  return has_language && !has_more ? kLanguage : registered;
+  if (has_more) return registered != 0 ? registered : kOtherwiseNamed;
+  return has_language ? kLanguage : 0;
 }
 
 }  // namespace
@@ -96,6 +98,11 @@ void Tables::take_map(Bytes section) {
     if (std::exchange(known, coding) != coding) recoded_.insert(programme);
     at += kEntry + descriptors;
   }
+}
+
+bool Tables::is_unnamed(int programme, int pid) const {
+  const auto found = codings_.find({programme, pid});
+  return found != codings_.end() && found->second == Coding{kPrivateData, 0};
 }
 
 bool Tables::is_sound(int programme, int pid) const {

@@ -19,6 +19,7 @@ class Tables {
   void take(Bytes bytes);  // the stream, in pieces of any size
 
   bool is_sound(int programme, int pid) const;
+  bool is_unnamed(int programme, int pid) const;  // private data, of which the map says nothing more
 
   // The programmes in which a PID has changed its codec, since they were last forgotten.
   const std::set<int>& recoded() const { return recoded_; }

@@ -8,6 +8,7 @@ extern "C" {
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/fields.h"
 #include "gateway/tables.h"
 #include "gateway/times.h"
 
@@ -20,16 +21,7 @@ constexpr AVCodecID kSoundCodecs[] = {AV_CODEC_ID_AAC,  AV_CODEC_ID_AAC_LATM, AV
                                       AV_CODEC_ID_MP3,  AV_CODEC_ID_AC3,      AV_CODEC_ID_OPUS,
                                       AV_CODEC_ID_S302M};
 
-using Transfer = int (*)(void*, std::uint8_t*, int);
-
-std::shared_ptr<AVIOContext> new_io(int bytes, void* owner, Transfer read, Transfer write) {
-  return owned<AVIOContext>(avio_alloc_context(static_cast<std::uint8_t*>(av_malloc(bytes)), bytes,
-                                               write != nullptr ? 1 : 0, owner, read, write, nullptr),
-                            [](AVIOContext** io) {
-                              av_free((*io)->buffer);
-                              avio_context_free(io);
-                            });
-}
+constexpr std::size_t kMostCaptionBytes = 1024;  // for one picture
 
 bool has_one_of(std::span<const AVCodecID> codecs, const AVStream& stream) {
   return std::ranges::count(codecs, stream.codecpar->codec_id) != 0;
@@ -37,25 +29,28 @@ bool has_one_of(std::span<const AVCodecID> codecs, const AVStream& stream) {
 
 struct ChosenStreams {
   int programme = 0;
-  int picture = 0;         // a PID
-  std::vector<int> sound;  // the PID of every track, since one that cannot be decoded has its place too
+  std::optional<int> picture;  // a PID
+  std::vector<int> sound;      // the PID of every track, since one that cannot be decoded has its place too
 };
 
-// The feed's tables decide, since which packet comes first depends on when the feed was joined.
-std::optional<ChosenStreams> choose_streams(const AVFormatContext& input, const Tables& tables) {
+// The feed's tables decide, since which packet comes first depends on when the feed was joined. Unnamed data may
+// be sound, as untagged PCM is. So it keeps a place if a track follows, which could else play on its channels.
+std::optional<ChosenStreams> choose_streams(const AVFormatContext& input, const Tables& tables, bool has_video) {
   for (const AVProgram* programme : std::span(input.programs, input.nb_programs)) {
-    std::optional<int> picture;
-    std::vector<int> sound;
+    ChosenStreams chosen{programme->id};
+    std::size_t tracks = 0;
     for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
       const AVStream& stream = *input.streams[index];
-      if (!picture && has_one_of(kPictureCodecs, stream)) {
-        picture = stream.id;
-      } else if (stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO ||
-                 tables.is_sound(programme->id, stream.id)) {
-        sound.push_back(stream.id);
+      const bool is_sound = stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO || tables.is_sound(programme->id, stream.id);
+      if (has_video && !chosen.picture && has_one_of(kPictureCodecs, stream)) {
+        chosen.picture = stream.id;
+      } else if (is_sound || tables.is_unnamed(programme->id, stream.id)) {
+        chosen.sound.push_back(stream.id);
+        if (is_sound) tracks = chosen.sound.size();
       }
     }
-    if (picture) return ChosenStreams{programme->id, *picture, std::move(sound)};
+    chosen.sound.resize(tracks);
+    if (has_video ? chosen.picture.has_value() : tracks > 0) return chosen;
   }
   return std::nullopt;
 }
@@ -72,7 +67,7 @@ class FeedReader {
   FeedReader(const Receive& receive, const GatewayLevels& levels, const FeedHandlers& handlers,
              Counts& counts)
       : receive_(receive),
-        lineup_(levels.channels()),
+        has_video_(levels.has_video()), lineup_(levels.channels()),
         handlers_(handlers),
         counts_(counts),
         scaler_(levels.video.format, pixels_of(levels.video.format)) {}
@@ -87,6 +82,7 @@ class FeedReader {
  private:
   struct Track {
     Coder decoder;
+    FieldPairs fields;
     std::int64_t next_pts = AV_NOPTS_VALUE;  // frames of sound that are sent together have one timestamp
     std::shared_ptr<SwrContext> resampler = new_resampler();
   };
@@ -128,7 +124,7 @@ class FeedReader {
     for (const auto packet = owned(av_packet_alloc(), av_packet_free);
          av_read_frame(input.get(), packet.get()) >= 0 && !ended_; av_packet_unref(packet.get())) {
       const AVStream& stream = *input->streams[packet->stream_index];
-      chosen_ = choose_streams(*input, tables_);
+      chosen_ = choose_streams(*input, tables_, has_video_);
       if (!chosen_) {
         const AVMediaType type = stream.codecpar->codec_type;
         if (type == AVMEDIA_TYPE_VIDEO || type == AVMEDIA_TYPE_AUDIO) ++counts_.malformed;
@@ -179,7 +175,12 @@ class FeedReader {
     suit_decoder(track.decoder, stream, packet);
     if (packet.size == 0) return;
     if ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0) ++counts_.malformed;
-    decode(*track.decoder, packet, [&](const Frame& frame) {
+    if (stream.codecpar->codec_id == AV_CODEC_ID_HEVC) track.fields.note(packet);
+    decode(*track.decoder, packet, [&](const Frame& decoded) {
+      const AVFrameSideData* captions = av_frame_get_side_data(decoded.get(), AV_FRAME_DATA_A53_CC);
+      if (captions != nullptr && captions_.size() < kMostCaptionBytes) captions_.insert(captions_.end(), captions->data, captions->data + captions->size);
+      const Frame frame = track.fields.take(decoded);
+      if (!frame) return;
       if (frame->pts == AV_NOPTS_VALUE) frame->pts = track.next_pts;
       if (frame->decode_error_flags != 0 || frame->pts == AV_NOPTS_VALUE) ++counts_.malformed;
       if (frame->pts == AV_NOPTS_VALUE) return;
@@ -193,6 +194,8 @@ class FeedReader {
   }
 
   void take_picture(int /*pid*/, AVFrame& picture) {
+    if (handlers_.captions && !captions_.empty()) handlers_.captions(static_cast<double>(picture.pts), captions_);
+    captions_.clear();
     scaler_.convert(
         picture, [&](const Frame& scaled) { handlers_.picture(static_cast<double>(scaled->pts), scaled); });
   }
@@ -226,6 +229,7 @@ class FeedReader {
   }
 
   const Receive& receive_;
+  bool has_video_;
   Lineup lineup_;
   const FeedHandlers& handlers_;
   Counts& counts_;
@@ -236,130 +240,10 @@ class FeedReader {
   std::map<int, Track> tracks_;   // by PID
   std::array<std::uint8_t, 1500> message_{};
   Bytes unread_;
+  Triplets captions_;  // since the last whole picture
   bool ended_ = false;
   bool complained_ = false;
   std::int64_t ticks_ = 0;
-};
-
-class FeedWriter final : public Sink {
- public:
-  FeedWriter(SrtLink& link, SrtSpec spec, const GatewayLevels& levels, Counts& counts)
-      : link_(link),
-        spec_(std::move(spec)),
-        format_(levels.video.format),
-        channels_(levels.channels()),
-        counts_(counts) {}
-
-  void put_picture(FrameNumber number, const Frame& picture) override {
-    const auto session = current(number);
-    if (!session || number.value < session->next_picture) return;
-    session->next_picture = number.value + 1;
-    encode(*session->encoders[0], *picture, number.value - session->origin.value,
-           [&](AVPacket& packet) { write(*session, 0, packet); });
-    ++counts_.pictures;
-  }
-
-  void put_sound(std::size_t level, SampleNumber first, std::span<const float> sound) override {
-    const auto session = current(frame_of(first, format_.rate));
-    if (!session) return;
-    for (std::size_t track = 0; track < places_.size(); ++track) {
-      if (places_[track].level == level) put_track(*session, track, first, sound);
-    }
-  }
-
- private:
-  struct HeldSound {  // until it fills a frame of AAC
-    std::vector<float> samples;
-    SampleNumber first;
-  };
-
-  struct Session {
-    std::uint64_t connection = 0;
-    FrameNumber origin;
-    FrameNumber latest;
-    std::vector<Coder> encoders;
-    std::shared_ptr<AVIOContext> io;
-    std::shared_ptr<AVFormatContext> muxer;
-    std::int64_t next_picture = 0;
-    std::vector<HeldSound> sound;  // by track
-  };
-
-  void put_track(Session& session, std::size_t track, SampleNumber first, std::span<const float> sound) {
-    const TrackPlace place = places_[track];
-    const int stream = static_cast<int>(1 + track), channels = static_cast<int>(place.count);
-    AVCodecContext& encoder = *session.encoders[stream];
-    HeldSound& held = session.sound[track];
-    if (held.first + std::ssize(held.samples) / channels != first) held = {.first = first};
-    for (std::size_t at = place.first; at < sound.size(); at += channels_[place.level])
-      std::ranges::copy(sound.subspan(at, place.count), std::back_inserter(held.samples));
-    for (const int count = encoder.frame_size * channels; std::ssize(held.samples) >= count;) {
-      const Frame frame = new_frame();
-      frame->format = encoder.sample_fmt;
-      frame->nb_samples = encoder.frame_size;
-      av_channel_layout_copy(&frame->ch_layout, &encoder.ch_layout);
-      av_checked(av_frame_get_buffer(frame.get(), 0), "cannot hold sound");
-      for (int i = 0; i < count; ++i)
-        reinterpret_cast<float*>(frame->data[i % channels])[i / channels] = held.samples[i];
-      held.samples.erase(held.samples.begin(), held.samples.begin() + count);
-      const SampleNumber at = std::exchange(held.first, held.first + encoder.frame_size);
-      encode(encoder, *frame, at.value - first_sample(session.origin, format_.rate).value,
-             [&](AVPacket& packet) { write(session, stream, packet); });
-    }
-  }
-
-  // A stream's time cannot go back, so it begins again if the plant's does.
-  std::shared_ptr<Session> current(FrameNumber now) {
-    if (!link_.connected()) return nullptr;
-    const std::lock_guard lock(mutex_);
-    const auto second = static_cast<int>(whole_frames_per_second(format_.rate));
-    if (!session_ || session_->connection != link_.connections() || now + second + second < session_->latest)
-      session_ = begin(now, second);
-    session_->latest = std::max(session_->latest, now);
-    return session_;
-  }
-
-  std::shared_ptr<Session> begin(FrameNumber now, int second) {
-    auto session = std::make_shared<Session>(Session{link_.connections(), {now.value - second}, now});
-    session->encoders.push_back(open_picture_encoder(format_, spec_.hevc, spec_.bit_rate, second));
-    for (const TrackPlace& place : places_)
-      session->encoders.push_back(open_sound_encoder(static_cast<int>(place.count)));
-    session->sound.resize(places_.size());
-    session->io = new_io(7 * kTsBytes, this, nullptr, [](void* self, std::uint8_t* bytes, int size) {
-      auto& writer = *static_cast<FeedWriter*>(self);
-      if (!writer.link_.send(Bytes(bytes, size))) ++writer.counts_.overruns;
-      return size;
-    });
-    AVFormatContext* muxer = nullptr;
-    av_checked(avformat_alloc_output_context2(&muxer, nullptr, "mpegts", nullptr), "cannot multiplex");
-    session->muxer = {muxer, avformat_free_context};
-    muxer->pb = session->io.get();
-    muxer->flush_packets = 1;
-    muxer->max_delay =
-        200'000;  // microseconds by which the clock reference leads: more than the encoder's buffer
-    for (const Coder& encoder : session->encoders)
-      av_checked(
-          avcodec_parameters_from_context(avformat_new_stream(muxer, nullptr)->codecpar, encoder.get()),
-          "cannot multiplex");
-    av_checked(avformat_write_header(muxer, nullptr), "cannot multiplex");
-    return session;
-  }
-
-  void write(Session& session, int stream, AVPacket& packet) {
-    const std::lock_guard lock(mutex_);
-    packet.stream_index = stream;
-    av_packet_rescale_ts(&packet, session.encoders[stream]->time_base,
-                         session.muxer->streams[stream]->time_base);
-    av_checked(av_write_frame(session.muxer.get(), &packet), "cannot multiplex");
-  }
-
-  SrtLink& link_;
-  SrtSpec spec_;
-  Format format_;
-  std::vector<std::size_t> channels_;
-  std::vector<TrackPlace> places_ = in_pairs(channels_);
-  Counts& counts_;
-  std::mutex mutex_;
-  std::shared_ptr<Session> session_;
 };
 
 }  // namespace
@@ -369,9 +253,13 @@ void read_feed(const Receive& receive, const GatewayLevels& levels, const FeedHa
   FeedReader(receive, levels, handlers, counts).run();
 }
 
-std::unique_ptr<Sink> make_feed_writer(SrtLink& link, const SrtSpec& spec, const GatewayLevels& levels,
-                                       Counts& counts) {
-  return std::make_unique<FeedWriter>(link, spec, levels, counts);
+std::shared_ptr<AVIOContext> new_io(int bytes, void* owner, Transfer read, Transfer write) {
+  return owned<AVIOContext>(avio_alloc_context(static_cast<std::uint8_t*>(av_malloc(bytes)), bytes,
+                                               write != nullptr ? 1 : 0, owner, read, write, nullptr),
+                            [](AVIOContext** io) {
+                              av_free((*io)->buffer);
+                              avio_context_free(io);
+                            });
 }
 
 }  // namespace fabric::gateway

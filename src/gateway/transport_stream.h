@@ -1,9 +1,11 @@
-// MPEG-TS over an SRT link, in each direction.
+// Reads MPEG-TS.
 #pragma once
 
 #include "gateway/codecs.h"
 #include "gateway/counts.h"
-#include "gateway/srt_link.h"
+#include "plant/gateways.h"
+
+struct AVIOContext;
 
 namespace fabric::gateway {
 
@@ -12,6 +14,7 @@ struct FeedHandlers {
   std::function<void(double time, Frame picture)> picture;
   std::function<void(double time, TrackPlace place, std::span<const float> sound)> sound;
   std::function<void(Claims claims)> claims;  // once the tables are read, and whenever these change
+  std::function<void(double time, Bytes triplets)> captions = {};
 };
 
 // Fills the buffer with one message, and returns its size: 0 once the peer has gone.
@@ -21,8 +24,7 @@ using Receive = std::function<std::size_t(MutableBytes)>;
 void read_feed(const Receive& receive, const GatewayLevels& levels, const FeedHandlers& handlers,
                Counts& counts);
 
-// It takes 4:2:0 pictures. Each connection gets a stream of its own, which begins with a key frame.
-std::unique_ptr<Sink> make_feed_writer(SrtLink& link, const SrtSpec& spec, const GatewayLevels& levels,
-                                       Counts& counts);
+using Transfer = int (*)(void*, std::uint8_t*, int);
+std::shared_ptr<AVIOContext> new_io(int bytes, void* owner, Transfer read, Transfer write);
 
 }  // namespace fabric::gateway

@@ -28,9 +28,7 @@ std::string words(std::initializer_list<std::size_t> values) {
   return bytes;
 }
 
-}  // namespace
-
-std::optional<std::vector<Display>> parse(std::string_view packet) {
+std::optional<std::vector<Display>> parse_bare(std::string_view packet) {
   if (packet.size() < kHeadBytes || word_at(packet, 0) != packet.size() - 2) return std::nullopt;
   std::vector<Display> displays;
   if ((word_at(packet, 2) & kScreenControl) != 0) return displays;
@@ -42,6 +40,17 @@ std::optional<std::vector<Display>> parse(std::string_view packet) {
     rest.remove_prefix(kHeadBytes + word_at(rest, 4));
   }
   return displays;
+}
+
+}  // namespace
+
+// A bare packet of 768 bytes begins as a wrapped one does, so that reading comes first.
+std::optional<std::vector<Display>> parse(std::string_view packet) {
+  if (auto displays = parse_bare(packet); displays || !packet.starts_with("\xFE\x02")) return displays;
+  Deframer deframer;
+  std::optional<std::string> unwrapped;
+  for (const char byte : packet) unwrapped = deframer.add(byte);
+  return parse_bare(unwrapped.value_or(""));
 }
 
 std::string write(const Display& display, std::string_view label) {
@@ -57,9 +66,21 @@ std::string write(const Display& display, std::string_view label) {
          text;
 }
 
+// Only its count says where it ends. What cannot be a count is given up, as a packet that is malformed.
+std::optional<std::string> Deframer::add_bare(char byte) {
+  bare_ += byte;
+  if (bare_.size() < 2 || (word_at(bare_, 0) <= kLongestPacket && bare_.size() - 2 < word_at(bare_, 0))) return std::nullopt;
+  return std::exchange(bare_, {});
+}
+
 std::optional<std::string> Deframer::add(char byte) {
   const bool after_dle = std::exchange(escaped_, byte == kDle && !(escaped_ && packet_));
-  if (after_dle && byte == kStx) return std::exchange(packet_, "");
+  const bool is_within_bare = bare_.size() > 2 && word_at(bare_, 0) <= kLongestPacket;
+  if (after_dle && byte == kStx && (wraps_ || !is_within_bare)) {
+    wraps_ = true;
+    return std::exchange(packet_, "");
+  }
+  if (!wraps_) return add_bare(byte);
   if (escaped_ || !packet_) return std::nullopt;
   *packet_ += byte;
   if (packet_->size() < 2 || packet_->size() - 2 < word_at(*packet_, 0)) return std::nullopt;

@@ -29,12 +29,17 @@ std::optional<std::vector<Display>> parse(std::string_view packet);
 // One display to a packet, since some receivers read no further. `label` is UTF-8.
 std::string write(const Display& display, std::string_view label);
 
-// On TCP a packet begins with FE 02, and each FE within it is doubled.
+// On TCP a packet begins with FE 02, and each FE within it is doubled. Some senders leave that out there,
+// and some add it on UDP.
 class Deframer {
  public:
   std::optional<std::string> add(char byte);  // a packet that has ended, whole or not
 
  private:
+  std::optional<std::string> add_bare(char byte);
+
+  bool wraps_ = false;  // this sender has been seen to
+  std::string bare_;
   std::optional<std::string> packet_;
   bool escaped_ = false;
 };

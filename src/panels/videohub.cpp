@@ -86,7 +86,8 @@ std::size_t VideohubSession::read(Time /*now*/, std::string_view bytes) {
 std::optional<std::string> VideohubSession::answer(std::string_view heading, Lines lines) {
   if (lines.empty()) return heading == "PING:" ? "" : whole_block(heading);
   if (heading != kRouting && heading != kLocks) return std::nullopt;
-  heading == kRouting ? route(lines) : lock(lines);
+  if (heading == kRouting) return route(lines);
+  lock(lines);
   return "";
 }
 
@@ -126,12 +127,16 @@ std::string VideohubSession::locks_block(std::span<const Number> destinations) c
 }
 
 // A block is one salvo. Its cuts are told to every panel, and this one is also told where there will be none.
-void VideohubSession::route(Lines lines) {
+std::string VideohubSession::route(Lines lines) {
   Order order{.who = who_};
   std::vector<Number> asked;
   std::set<Number> changing;
   for (const std::string_view line : lines) {
     const auto [output, input] = two_words(line);
+    if (input == "-1") {  // as a saved table has it, for an output that was unrouted. It is left as it is
+      asked.push_back(read_number(output, matrix_.destinations()));
+      continue;
+    }
     const Connect connect{read_number(output, matrix_.destinations()), kEveryLevel,
                           read_number(input, matrix_.sources())};
     order.connects.push_back(connect);
@@ -141,11 +146,15 @@ void VideohubSession::route(Lines lines) {
     if (is_shown && matrix_.main_source(connect.destination) != connect.source)
       changing.insert(connect.destination);
   }
+  if (order.connects.empty()) {
+    return routing_block(matrix_, asked);
+  }
   order.on_answer = [this, asked, changing](const Order::Accepted& accepted) mutable {
     std::erase_if(asked, [&](Number each) { return accepted.contains(each) && changing.contains(each); });
     outbox.bytes += routing_block(matrix_, asked);
   };
   outbox.orders.push_back(std::move(order));
+  return "";
 }
 
 // O locks, U unlocks the panel's own, and F unlocks anyone's.

@@ -19,7 +19,7 @@ class VideohubSession final : public Session {
   // What follows the ACK, or nothing for a NAK. They throw std::invalid_argument, which is a NAK too.
   std::optional<std::string> answer(std::string_view heading, Lines lines);
   std::optional<std::string> whole_block(std::string_view heading) const;
-  void route(Lines lines);
+  std::string route(Lines lines);  // returns what it can tell at once
   void lock(Lines lines);
 
   std::string tables() const;

@@ -15,6 +15,10 @@ struct SrtSpec {
   Nanos buffer{0};  // of a feed that comes in
   bool hevc = false;
   std::int64_t bit_rate = 0;
+  std::size_t callers = 1;  // at a time
+  bool full_chroma = false;  // 4:2:2
+  bool ten_bits = false;
+  bool interlaced = false;
 
   bool operator==(const SrtSpec&) const = default;
 };
@@ -28,10 +32,12 @@ struct GatewayLevels {
 
     bool operator==(const Stream&) const = default;
   };
-  Stream video;
+  Stream video;  // if there is none, only its rate is set: that at which sound is passed on
   std::vector<Stream> audio;
   std::string name = {};  // of the source or destination
+  std::optional<Stream> data = {};  // for captions
 
+  bool has_video() const { return video.format.width != 0; }
   std::vector<std::size_t> channels() const;  // of each audio level
   bool operator==(const GatewayLevels&) const = default;
 };
@@ -44,6 +50,7 @@ struct GatewaySpec {
   std::optional<GatewayLevels> destination;
   std::optional<GatewayLevels> source;
   std::optional<SrtSpec> srt;
+  std::optional<SrtSpec> backup;  // a second feed for its source
 
   GatewayPlace place() const {
     return {name, node, source ? source->name : "", destination ? destination->name : ""};

@@ -11,9 +11,9 @@ extern "C" {
 #include <cstdio>
 #include <numbers>
 
+#include "gateway/feed_choice.h"
 #include "gateway/tables.h"
 #include "gateway/transport_stream.h"
-#include "tests/known_issue.h"
 
 namespace fabric::gateway {
 namespace {
@@ -81,11 +81,11 @@ std::string tones_in(std::span<const float> sound, std::size_t channel) {
 
 class Feed {
  public:
-  Feed(const Stream& stream, const std::vector<std::uint32_t>& channels) {
+  Feed(const Stream& stream, const std::vector<std::uint32_t>& channels, std::uint32_t side = 64) {
     av_log_set_level(AV_LOG_QUIET);
-    GatewayLevels levels{{.format = {.width = 64, .height = 64}}};
+    GatewayLevels levels{{.format = {.width = side, .height = side}}};
     for (const std::uint32_t count : channels) levels.audio.push_back({.format = {.channels = count}});
-    Synchroniser synchroniser(levels.channels(), 8640);
+    Synchroniser synchroniser(levels.channels(), 8640, levels.has_video());
     std::size_t sent = 0;
     const auto now = [&] { return static_cast<double>(sent) / kTsBytes / kPacketsPerSecond * kSampleRate; };
     const auto receive = [&](MutableBytes out) {
@@ -212,15 +212,13 @@ TEST(Feed, AesPairsAreNotMixed) {
   EXPECT_EQ(feed.heard(3), Heard{"300 400"});
 }
 
-TEST(Feed, KnownIssueSoundThatIsListedAsBareDataKeepsItsPlace) {
-  const test::KnownIssue issue("the second track has moved");
+TEST(Feed, SoundThatIsListedAsBareDataKeepsItsPlace) {
   const Feed feed(make({{{300, 400}, {500, 600}}, "-c:a:0 pcm_s16be"}), {2, 2});
   ASSERT_TRUE(feed.at(3).picture);
   EXPECT_EQ(feed.heard(3)[1], "500 600") << "the second track has moved";
 }
 
-TEST(Feed, KnownIssueHevcFieldsFillTheFrame) {
-  const test::KnownIssue issue("the top is black");
+TEST(Feed, HevcFieldsFillTheFrame) {
   const Feed feed(make({.options = "-c:v libx265 -x265-params log-level=none:pools=1:interlace=tff",
                         .picture = "color=white:s=128x64:r=50"}),
                   {});
@@ -228,13 +226,54 @@ TEST(Feed, KnownIssueHevcFieldsFillTheFrame) {
   EXPECT_GT(feed.at(3).picture->data[0][1], 200) << "the top is black";
 }
 
-TEST(Feed, KnownIssueAShortStepOfTimestampsCostsFewPictures) {
-  const test::KnownIssue issue("pictures are missing");
+TEST(Feed, AShortStepOfTimestampsCostsFewPictures) {
   const Feed feed(make({}) + make({.start = 6.5}), {});
   ASSERT_TRUE(feed.at(3).picture);
   EXPECT_LE(std::ranges::count(std::span(feed.frames).subspan(75), nullptr, &Synchroniser::Played::picture),
             5)
       << "pictures are missing";
+}
+
+TEST(Feed, AShortStepDelaysNothing) {
+  for (const double step : {0.4, 1.0, 2.5}) {
+    const Feed feed(make({{{300, 400}}}) + make({{{500, 600}}, "", 4 + step}), {2});
+    EXPECT_EQ(feed.heard(4.7), Heard{"500 600"}) << step;
+    EXPECT_EQ(feed.silences(), 0);
+  }
+}
+
+TEST(Feed, HevcFieldsFillTheFrameInEitherOrder) {
+  for (const std::string order : {"tff", "bff"}) {
+    const std::string fields = fmt::format("\"color=s=64x32:r=50,geq=lum='if(eq(mod(N,2),{}),235,100)':cb=128:cr=128\"", order == "tff" ? 0 : 1);
+    const Feed feed(make({.options = "-c:v libx265 -x265-params log-level=none:pools=1:interlace=" + order, .picture = fields}), {});
+    const Frame picture = feed.at(3).picture;
+    ASSERT_TRUE(picture);
+    EXPECT_GT(picture->data[0][1], 90) << order;
+    EXPECT_GT(picture->data[0][63 * picture->linesize[0] + 1], 90) << order;
+  }
+}
+
+TEST(Feed, SoundPlaysAloneForASourceWithNoPicture) {
+  const Clip alone{{{300, 400}}, "-map -0"};
+  EXPECT_EQ(Feed(make(alone), {2}, 0).heard(3), Heard{"300 400"});
+  EXPECT_EQ(Feed(make({alone.tracks}), {2}, 0).heard(3), Heard{"300 400"});
+  EXPECT_EQ(Feed(make(alone) + make({{{500, 600}}, "-map -0", 500}), {2}, 0).heard(4.7), Heard{"500 600"});
+}
+
+TEST(FeedChoice, TheBackupCoversAnOutageAndIsLeftOnlyOnceTheMainHasProvedItself) {
+  const Stream whole = make({.tracks = {{300, 400}}, .seconds = 18});
+  const Feed main(without(without(whole, kFirstTrack, 3, 5), kFirstTrack - 1, 3, 5), {2}), backup(whole, {2});
+  FeedChoice choice;
+  std::vector<double> changes;
+  int spoilt = 0;
+  for (std::size_t frame = 0; frame < 440; ++frame) {
+    const bool takes_backup = choice.takes_backup(main.frames[frame], backup.frames[frame], 40ms);
+    if (takes_backup != (changes.size() % 2 == 1)) changes.push_back(static_cast<double>(frame) / 25);
+    const Synchroniser::Played& played = (takes_backup ? backup : main).frames[frame];
+    spoilt += frame > 50 && (!played.picture || played.frozen || !played.faults.empty()) ? 1 : 0;
+  }
+  EXPECT_THAT(changes, testing::ElementsAre(testing::DoubleNear(3.6, 0.6), testing::DoubleNear(16, 1)));
+  EXPECT_LE(spoilt, 2);
 }
 
 // A programme's map that lists private data on PID 0x101.

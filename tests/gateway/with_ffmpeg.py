@@ -74,7 +74,7 @@ SIGNAL = """-re -f lavfi -i "color=black:s=160x90:r=25,drawbox=c=white:t=fill:en
     aevalsrc='sin(2*PI*1000*t)*lt(mod(t,1),0.04)/2':s=44100[out1]" -threads 1 -c:a aac -g 25"""
 
 
-class WithFfmpeg(unittest.TestCase):
+class WithGateways(unittest.TestCase):
     def setUp(self) -> None:
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory()))
         *self.ports, self.way_in, self.way_out = free_ports(16)
@@ -112,6 +112,8 @@ class WithFfmpeg(unittest.TestCase):
         wait_until(has_them, f"{name} has {wanted}")
         return rows[-1]
 
+
+class WithFfmpeg(WithGateways):
     def beeps_after_flashes(self) -> list[float]:
         said = subprocess.run(
             shlex.split("ffmpeg -nostdin -copyts -i back.ts -vf blackdetect=d=0.5 "

@@ -174,8 +174,7 @@ TEST_F(Gallery, AVideohubBlockIsTakenWholeOrNotAtAll) {
   EXPECT_EQ(session.outbox.orders[0].connects.size(), 2);
 }
 
-TEST_F(Gallery, KnownIssueAVideohubTableCanBeSentBack) {
-  const test::KnownIssue issue("NAK");
+TEST_F(Gallery, AVideohubTableCanBeSentBack) {
   panels::VideohubSession session(*matrix, counts, "here");
   session.outbox.bytes.clear();
   session.read({}, "VIDEO OUTPUT ROUTING:\n3 0\n4 -1\n\n");

@@ -64,8 +64,17 @@ TEST(Tsl, UndoesDoublingOnAStream) {
               testing::Optional(ElementsAre(tsl::Display{0, 0x02FE, {0x10}})));
 }
 
-TEST(Tsl, KnownIssueReadsADatagramThatIsFramedAsForAStream) {
-  const test::KnownIssue issue("tsl::parse");
+TEST(Tsl, ReadsAStreamThatIsNotWrapped) {
+  tsl::Deframer deframer;
+  std::vector<std::string> packets;
+  const std::string one = tsl::write({0, 0x02FE, {0x10}}, "CAM1"), two = tsl::write({0, 6, {0x10}}, "");
+  for (const char byte : one + two) {
+    if (const auto packet = deframer.add(byte)) packets.push_back(*packet);
+  }
+  EXPECT_THAT(packets, ElementsAre(one, two));
+}
+
+TEST(Tsl, ReadsADatagramThatIsFramedAsForAStream) {
   EXPECT_TRUE(tsl::parse(unhex("fe02 0a00 00 00 0000 0500 d000 0000")));
 }
 

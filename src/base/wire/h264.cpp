@@ -167,13 +167,14 @@ void append_unit(CodedFrame& frame, Bytes unit) {
 
 std::optional<PayloadFacts> read_payload(Bytes payload) {
   if (payload.empty() || payload[0] >= 0x80) return std::nullopt;
-  PayloadFacts facts;
+  PayloadFacts facts{.has_picture = false};
   // A slice that starts at the first macroblock has 1 for its first bit.
   const auto note = [&](Bytes unit, bool from_start = true) {
     const int type = type_of(unit);
     const bool opens = type <= kIdrSlice ? unit.size() > 1 && unit[1] >= 0x80 : type <= kDelimiter;
     facts.begins_field |= from_start && opens;
     facts.dependent |= type < kIdrSlice;
+    facts.has_picture |= type <= kIdrSlice;
     facts.has_parameter_sets |= type == kSps || type == kPps;
     facts.may_end_field = type <= kIdrSlice || type > kDelimiter;
   };

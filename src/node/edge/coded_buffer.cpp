@@ -12,6 +12,8 @@ constexpr std::size_t kMostCodedParts = 32'000;
 // H.264 has 288 ids, and no encoder uses more than a few. Each change copies them all.
 constexpr std::size_t kMostParameterSets = 32;
 
+constexpr int kSureOfSlices = 8;  // frames
+
 }  // namespace
 
 CodedBuffer::CodedBuffer(const Format& format, Nanos span)
@@ -22,12 +24,18 @@ Buffer::Stored CodedBuffer::store(std::int64_t ticks, const wire::RtpPacket& pac
   if (!facts) return Stored::malformed;
   // A stream starts afresh after a step too, and its sender may never repeat its parameter sets.
   if (std::exchange(cleared_, false) &&
-      std::exchange(sender_, packet.header.ssrc).value_or(packet.header.ssrc) != packet.header.ssrc)
+      std::exchange(sender_, packet.header.ssrc).value_or(packet.header.ssrc) != packet.header.ssrc) {
     sets_ = assumed_;
+    marks_slices_ = false;
+  }
 
-  const std::int64_t index = frame_index(format_, ticks);
+  // Some senders stamp parameter sets a little early, or as the picture before. They belong to the next.
+  const bool only_sets = facts->has_parameter_sets && !facts->has_picture;
+  std::int64_t index = frame_index(format_, ticks);
+  if (only_sets && trails(index, packet.header.sequence)) ++index;
   Frame& frame = frames_[ring_slot(index, frames_.size())];
   if (frame.index < index) {
+    if (const Frame* ended = find(index - 1)) count_ends(*ended);
     frame = {.index = index, .parts = std::move(frame.parts), .bytes = std::move(frame.bytes), .sets = sets_};
     frame.parts.clear();
     frame.bytes.clear();
@@ -36,14 +44,15 @@ Buffer::Stored CodedBuffer::store(std::int64_t ticks, const wire::RtpPacket& pac
 
   // Two pictures of a sender that is too fast may be nearest to one frame, and must not be mixed.
   std::optional<std::int64_t>& stamped = frame.ticks[facts->second_field ? 1 : 0];
-  if (std::abs(stamped.value_or(ticks) - ticks) > kMostCrept) return Stored::repeated;
-  stamped = ticks;
+  if (!only_sets && std::abs(stamped.value_or(ticks) - ticks) > kMostCrept) return Stored::repeated;
+  if (!only_sets) stamped = ticks;
 
   const std::uint16_t sequence = packet.header.sequence;
   const auto place = std::ranges::partition_point(
       frame.parts, [&](const Part& part) { return wrapped_lead(part.sequence, sequence) < 0; });
   if (place != frame.parts.end() && place->sequence == sequence) return Stored::repeated;
   if (facts->has_parameter_sets) note_sets(index, packet.payload);
+  if (packet.header.marker && facts->may_end_field && format_.codec == Codec::h264 && ++frame.ends > 1) marks_slices_ = true;
 
   // With room for the payloads' headers, and for padding.
   const std::size_t room = format_.max_frame_bytes() * 9 / 8 + 2 * kMaxRtpBytes;
@@ -56,6 +65,23 @@ Buffer::Stored CodedBuffer::store(std::int64_t ticks, const wire::RtpPacket& pac
   frame.bytes.reserve(room);
   frame.bytes.insert(frame.bytes.end(), packet.payload.begin(), packet.payload.end());
   return Stored::yes;
+}
+
+bool CodedBuffer::trails(std::int64_t index, std::uint16_t sequence) const {
+  const Frame* frame = find(index);
+  return frame != nullptr && frame->ends > 0 && !frame->parts.empty() && frame->parts.back().marker && wrapped_lead(sequence, frame->parts.back().sequence) > 0;
+}
+
+void CodedBuffer::count_ends(const Frame& ended) {
+  frames_alike_ = std::exchange(usual_ends_, ended.ends) == ended.ends ? std::min(frames_alike_ + 1, kSureOfSlices) : 0;
+  if (frames_alike_ == kSureOfSlices && usual_ends_ == 1) marks_slices_ = false;
+}
+
+// The next frame's first packet shows that none was lost. So does the count, if the sender keeps to one.
+bool CodedBuffer::may_lack_slices(const Frame& frame, std::int64_t index) const {
+  if (!marks_slices_ || (frames_alike_ == kSureOfSlices && frame.ends == usual_ends_)) return false;
+  const Frame* next = find(index + 1);
+  return next == nullptr || next->parts.empty() || !has_its_start(*next, index + 1);
 }
 
 // Frames before this one keep the sets that they were coded with.
@@ -106,7 +132,7 @@ std::size_t CodedBuffer::fetch(std::int64_t index, MutableBytes out) const {
     return 0;
   }
   const std::vector<Part>& parts = frame->parts;
-  if (!parts.back().marker ||
+  if (!parts.back().marker || may_lack_slices(*frame, index) ||
       wrapped_lead(parts.back().sequence, parts.front().sequence) + 1 != std::ssize(parts))
     return 0;
 

@@ -39,12 +39,16 @@ class CodedBuffer final : public Buffer {
     std::vector<Part> parts;                           // in the order of their sequence numbers
     std::vector<std::uint8_t> bytes;
     std::size_t overflow = 0;  // bytes that it had no room for
+    int ends = 0;  // markers on packets that could end it
     Sets sets;                 // as its sender had left them by then
   };
 
   const Frame* find(std::int64_t index) const;
   bool has_its_start(const Frame& frame, std::int64_t index) const;
   void note_sets(std::int64_t index, Bytes payload);
+  bool trails(std::int64_t index, std::uint16_t sequence) const;
+  void count_ends(const Frame& ended);
+  bool may_lack_slices(const Frame& frame, std::int64_t index) const;
 
   Format format_;
   const wire::CodecOperations& codec_;
@@ -53,6 +57,11 @@ class CodedBuffer final : public Buffer {
   Sets sets_ = assumed_;
   std::optional<std::uint32_t> sender_;  // the SSRC that began the stream
   bool cleared_ = true;
+
+  // Of an H.264 sender that marks the end of each slice, so that a marker does not show a picture to be whole.
+  bool marks_slices_ = false;
+  int usual_ends_ = 0;
+  int frames_alike_ = 0;  // in a row, that had that many
 
   mutable wire::FrameVerdict verdict_;
   mutable std::vector<Bytes> payloads_;

@@ -31,6 +31,7 @@ std::int64_t Sequence::jump(const Place& place) const {
   const bool same_frame =
       place.next == newest_->next || (place.ticks >= newest_->ticks && place.ticks < newest_->next);
   if (newest_->open && same_frame) return 0;
+  if (place.may_trail && trails(place)) return 0;
   // The leap was one odd packet, if the next is in order without it.
   if (before_leap_ && place.next >= before_leap_->next && place.ticks < newest_->ticks) return 0;
   return place.ticks - newest_->next;

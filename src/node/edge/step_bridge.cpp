@@ -47,13 +47,15 @@ ClockFit new_fit(const Flow& flow, std::int64_t phase) {
 struct Rows {
   double along = 0;
   bool reach_end = false;  // of their field
+  bool may_trail = false;
 };
 
 Rows rows_of(const Format& format, Bytes payload) {
   if (format.compressed()) {  // its packets show only whether they may come first or last
     const auto facts = wire::operations_of(format).read_payload(payload);
     return {!facts || (facts->begins_field && !facts->second_field) ? 0 : 0.5,
-            !facts || facts->may_end_field};
+            !facts || facts->may_end_field,
+ facts && format.codec == Codec::h264 && (facts->has_picture ? !facts->begins_field : facts->has_parameter_sets)};
   }
   const std::uint32_t field_rows = format.interlaced ? format.height / 2 : format.height;
   std::optional<Rows> rows;
@@ -83,6 +85,7 @@ Piece StepBridge::read(const Arrival& arrival) const {
       format.essence == Essence::video ? rows_of(format, arrival.packet.payload) : Rows{0, true};
   piece.ends_field = arrival.packet.header.marker && rows.reach_end;
   piece.place.along = rows.along;
+  piece.place.may_trail = rows.may_trail;
   locate(piece);
   return piece;
 }
@@ -122,6 +125,11 @@ void StepBridge::locate(Piece& piece) const {
         phase_ticks_;
     piece.place.open = format.essence == Essence::data || !piece.ends_field ||
                        (format.sent_by_field() && !piece.second_field);
+    // Parameter sets that trail a picture leave it as ended as it was.
+    if (piece.place.may_trail && piece.place.along == 0 && sequence_.trails(piece.place)) {
+      piece.place.open = false;
+      piece.place.marker = true;
+    }
   } else {
     piece.place.next =
         ticks + static_cast<std::int64_t>(piece.packet.payload.size() / format.instant_bytes());

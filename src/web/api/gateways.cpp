@@ -2,12 +2,7 @@
 
 namespace fabric::api {
 
-StatusView gateways_view(const Call& /*call*/, const Names& /*names*/) {
-  return [](const StatusSnapshot& status) {
-    JsonText json;
-    json.open('[');
-    for (const GatewayPlace& gateway : status.plant().gateways) {
-      const pb::GatewayReport report = diagnosis::gateway_status(status, gateway);
+void write_gateway(JsonText& json, const GatewayPlace& gateway, const pb::GatewayReport& report) {
       json.open('{').key("name").text(gateway.name).key("node").text(gateway.node);
       if (!gateway.source.empty()) json.key("source").text(gateway.source);
       if (!gateway.destination.empty()) json.key("destination").text(gateway.destination);
@@ -23,9 +18,6 @@ StatusView gateways_view(const Call& /*call*/, const Names& /*names*/) {
         for (const auto& [name, count] : kGatewayCounts) json.key(name).number((report.*count)());
       }
       json.close('}');
-    }
-    return finish(json.close(']'), status);
-  };
 }
 
 }  // namespace fabric::api

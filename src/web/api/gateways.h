@@ -18,6 +18,7 @@ inline constexpr std::pair<std::string_view, std::uint64_t (pb::GatewayReport::*
         {"packets_unrecovered", &pb::GatewayReport::packets_unrecovered},
 };
 
+void write_gateway(JsonText& json, const GatewayPlace& gateway, const pb::GatewayReport& report);
 StatusView gateways_view(const Call& call, const Names& names);
 
 }  // namespace fabric::api

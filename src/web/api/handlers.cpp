@@ -189,7 +189,7 @@ Router replica_routes(const ProcessView& process, Registry& registry,
   add({"GET", "/api/v1/destinations/{name}"}, &Replica::show<destination_view>);
   add({"GET", "/api/v1/sources", {"name", "site", "node", "status"}}, &Replica::show<sources_view>);
   add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
-  add({"GET", "/api/v1/gateways"}, &Replica::show<gateways_view>);
+  add({"GET", "/api/v1/gateways", {"name", "site", "status"}}, &Replica::show<gateways_view>);
   add({"GET", "/api/v1/links"}, &Replica::show<links_view>);
   const auto worker = std::make_shared<Background>();
   router.keep(worker);

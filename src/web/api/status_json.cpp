@@ -8,6 +8,7 @@
 #include "plant/region.h"
 #include "registry/evidence/contents.h"
 #include "web/api/json_text.h"
+#include "web/api/gateways.h"
 #include "web/api/link_rows.h"
 #include "web/api/offsets_json.h"
 #include "web/api/operations_json.h"
@@ -388,6 +389,20 @@ StatusView nodes_view(const Call& call, const Names& names) {
       const Process& process = plant.processes[id];
       if (!filter.keeps(process.name, process, process_word(status, id))) continue;
       write_process(json, plant, id, status);
+    }
+    return finish(json.close(']'), status);
+  };
+}
+
+StatusView gateways_view(const Call& call, const Names& /*names*/) {
+  return [filter = Filter(call, diagnosis::kGatewayWords)](const StatusSnapshot& status) {
+    const Plant& plant = status.plant();
+    JsonText json;
+    json.open('[');
+    for (const GatewayPlace& gateway : plant.gateways) {
+      const pb::GatewayReport report = diagnosis::gateway_status(status, gateway);
+      const Process& node = plant.processes[plant.process_ids.at(gateway.node)];
+      if (filter.keeps(gateway.name, node, diagnosis::kGatewayWords[report.status()])) write_gateway(json, gateway, report);
     }
     return finish(json.close(']'), status);
   };

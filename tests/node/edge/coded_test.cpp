@@ -286,8 +286,7 @@ TEST(CodedInput, KnownIssueTakesAPictureOfManySmallSlices) {
   EXPECT_EQ(rig.played.size(), 20);
 }
 
-TEST(CodedInput, KnownIssueTakesAMarkerOnEachSlice) {
-  const test::KnownIssue issue("rig.played");
+TEST(CodedInput, TakesAMarkerOnEachSlice) {
   Rig rig(kH264);
   for (int number = 0; number < 20; ++number) {
     Packets packets = rig.stamp(h264_payloads(rig.frame(number)));
@@ -296,6 +295,33 @@ TEST(CodedInput, KnownIssueTakesAMarkerOnEachSlice) {
   }
   rig.drain();
   EXPECT_EQ(rig.played.size(), 20);
+}
+
+TEST(CodedInput, WithAMarkerOnEachSliceAPictureThatLacksItsLastDoesNotPlay) {
+  Rig rig(kH264);
+  for (int number = 0; number < 60; ++number) {
+    Packets packets = rig.stamp(h264_payloads(rig.frame(number)));
+    const Packet last = rig.stamp({{0x65, 0x4E}}).front();
+    if (number % 15 != 4) packets.push_back(last);
+    rig.deliver(packets);
+  }
+  rig.drain();
+  EXPECT_GE(rig.played.size(), 55);
+  for (const Packet& frame : rig.played) EXPECT_EQ(units_of(frame).back(), (Packet{0x65, 0x4E}));
+}
+
+TEST(CodedInput, TakesParameterSetsThatAreStampedEarly) {
+  for (const std::uint32_t early : {20U, 1800U}) {
+    Rig rig(kH264);
+    Packets wanted;
+    for (int number = 0; number < 40; ++number) {
+      Packets packets = rig.stamp(h264_payloads(wanted.emplace_back(rig.frame(number))));
+      if (number > 0) wire::put32(&packets[0][4], 1800U * number - early);
+      rig.deliver(packets);
+    }
+    rig.drain();
+    EXPECT_TRUE(rig.played == wanted) << early << ": " << rig.played.size();
+  }
 }
 
 TEST(CodedInput, APictureOfAnotherSizeIsNamed) {
