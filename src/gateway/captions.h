@@ -1,5 +1,5 @@
-// Closed captions (CEA-608 and 708). A feed has them in its pictures, as ATSC A/53 says, and the plant has them
-// as ancillary data, in SMPTE ST 334's caption distribution packets (CDPs). Both hold the same triplets:
+// Closed captions (CEA-608 and 708). A feed has them in its pictures, as ATSC A/53 says, and the plant has
+// them as ancillary data, in SMPTE ST 334's caption distribution packets (CDPs). Both hold the same triplets:
 //
 //   11111 | valid 1 | type 2 | two bytes         type 0 and 1: CEA-608, for each field; 2 and 3: CEA-708
 #pragma once
@@ -31,10 +31,7 @@ class CaptionQueue {
   Nanos lasts_{0};
 };
 
-// An RFC 8331 payload, which is empty of packets if there are no triplets.
-std::vector<std::uint8_t> write_captions(const Triplets& triplets, FrameNumber frame, Rate rate);
-
-// Those of a payload's CDPs. A damaged one is passed over.
-Triplets read_captions(Bytes payload);
+std::vector<std::uint8_t> write_cdp(const Triplets& triplets, FrameNumber frame, Rate rate);
+Bytes read_cdp(Bytes cdp);  // its triplets, or none if it is damaged
 
 }  // namespace fabric::gateway

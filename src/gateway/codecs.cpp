@@ -52,7 +52,8 @@ void decode(AVCodecContext& decoder, const AVPacket& packet, const std::function
   av_checked(received == AVERROR(EAGAIN) ? sent : received, "cannot decode");
 }
 
-Coder open_picture_encoder(const Format& format, bool hevc, std::int64_t bit_rate, int group, AVPixelFormat pixels) {
+Coder open_picture_encoder(const Format& format, bool hevc, std::int64_t bit_rate, int group,
+                           AVPixelFormat pixels) {
   Coder encoder = new_coder(avcodec_find_encoder_by_name(hevc ? "libx265" : "libx264"));
   encoder->width = static_cast<int>(format.width);
   encoder->height = static_cast<int>(format.height);
@@ -71,6 +72,7 @@ Coder open_picture_encoder(const Format& format, bool hevc, std::int64_t bit_rat
       static_cast<int>(scale_ceil(bit_rate, std::min(group, 4) * format.rate.den, format.rate.num));
   av_opt_set(encoder->priv_data, "preset", hevc || group == 1 ? "ultrafast" : "veryfast", 0);
   av_opt_set(encoder->priv_data, "tune", "zerolatency", 0);
+  av_opt_set(encoder->priv_data, "forced-idr", "1", 0);
   if (hevc) av_opt_set(encoder->priv_data, "x265-params", "log-level=none:pools=4", 0);
   return opened(encoder);
 }
@@ -86,13 +88,14 @@ Coder open_sound_encoder(int channels) {
 }
 
 void encode(AVCodecContext& encoder, const AVFrame& frame, std::int64_t pts,
-            const std::function<void(AVPacket&)>& take, Bytes captions) {
+            const std::function<void(AVPacket&)>& take, Bytes captions, bool as_key) {
   const Frame stamped = owned(av_frame_clone(&frame), av_frame_free);
   stamped->pts = pts;
-  stamped->pict_type = AV_PICTURE_TYPE_NONE;
+  stamped->pict_type = as_key ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
   av_frame_remove_side_data(stamped.get(), AV_FRAME_DATA_A53_CC);  // which a repeated picture would repeat
   if (!captions.empty()) {
-    const AVFrameSideData* added = av_frame_new_side_data(stamped.get(), AV_FRAME_DATA_A53_CC, captions.size());
+    const AVFrameSideData* added =
+        av_frame_new_side_data(stamped.get(), AV_FRAME_DATA_A53_CC, captions.size());
     if (added != nullptr) std::ranges::copy(captions, added->data);
   }
   av_checked(avcodec_send_frame(&encoder, stamped.get()), "cannot encode");

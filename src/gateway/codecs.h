@@ -33,10 +33,11 @@ Coder open_decoder(AVCodecID codec, const AVCodecParameters* parameters = nullpt
 void decode(AVCodecContext& decoder, const AVPacket& packet, const std::function<void(Frame)>& take);
 
 // With a `group` of 1, every frame stands alone and keeps within its share of the rate.
-Coder open_picture_encoder(const Format& format, bool hevc, std::int64_t bit_rate, int group, AVPixelFormat pixels = AV_PIX_FMT_YUV420P);
+Coder open_picture_encoder(const Format& format, bool hevc, std::int64_t bit_rate, int group,
+                           AVPixelFormat pixels = AV_PIX_FMT_YUV420P);
 Coder open_sound_encoder(int channels);
 void encode(AVCodecContext& encoder, const AVFrame& frame, std::int64_t pts,
-            const std::function<void(AVPacket&)>& take, Bytes captions = {});
+            const std::function<void(AVPacket&)>& take, Bytes captions = {}, bool as_key = false);
 
 // How a level's pictures are held before they are packed or encoded.
 AVPixelFormat pixels_of(const Format& format);
@@ -63,7 +64,7 @@ class Sink {
   virtual void put_sound(std::size_t level, SampleNumber first,
                          std::span<const float> sound) = 0;  // interleaved
   virtual void omit_sound(std::size_t /*level*/, std::int64_t /*samples*/) {}
-  virtual void put_data(FrameNumber /*number*/) {}  // that frame's share of the captions
+  virtual void put_data(FrameNumber /*number*/) {}  // that frame's share of the data
 };
 
 // Channels keep their numbers, but mono goes to the first two.

@@ -15,7 +15,8 @@ std::pair<int, std::ptrdiff_t> worth_of(const Synchroniser::Played& played) {
 
 }  // namespace
 
-bool FeedChoice::takes_backup(const Synchroniser::Played& main, const Synchroniser::Played& backup, Nanos period) {
+bool FeedChoice::takes_backup(const Synchroniser::Played& main, const Synchroniser::Played& backup,
+                              Nanos period) {
   const auto of_main = worth_of(main), of_backup = worth_of(backup);
   worse_for_ = (on_backup_ ? of_backup < of_main : of_main < of_backup) ? worse_for_ + period : 0ns;
   const bool is_good = of_main >= of_backup && of_main > worth_of({}) && !main.frozen;

@@ -4,27 +4,39 @@ extern "C" {
 #include <libavformat/avformat.h>
 }
 
+#include <set>
+
 #include "gateway/tables.h"
 #include "gateway/transport_stream.h"
 
 namespace fabric::gateway {
 namespace {
 
+// By which the clock reference leads: more than the encoder's buffer.
+constexpr Nanos kMuxDelay = 200ms;
+
 class FeedWriter final : public Sink {
  public:
-  FeedWriter(SrtLink& link, SrtSpec spec, const GatewayLevels& levels, CaptionQueue& captions, Counts& counts)
+  FeedWriter(SrtLink& link, SrtSpec spec, const GatewayLevels& levels, DataQueue& queue, Counts& counts)
       : link_(link),
         spec_(std::move(spec)),
         format_(levels.video.format),
         channels_(levels.channels()),
-        first_track_(levels.has_video() ? 1 : 0), captions_(captions), counts_(counts) {}
+        first_track_(levels.has_video() ? 1 : 0),
+        has_data_(levels.data.has_value()), queue_(queue),
+        counts_(counts) {}
 
   void put_picture(FrameNumber number, const Frame& picture) override {
     const auto session = current(number);
     if (!session || number.value < session->next_picture) return;
     session->next_picture = number.value + 1;
-    encode(*session->encoders[0], *picture, number.value - session->origin.value,
-           [&](AVPacket& packet) { write(*session, 0, packet); }, captions_.take(number, format_.rate));
+    for (const DataQueue::Splice& splice : queue_.take_splices()) send_splice(*session, splice);
+    const auto past = session->splices.upper_bound(number);
+    const bool is_splice = past != session->splices.begin();
+    session->splices.erase(session->splices.begin(), past);
+    encode(
+        *session->encoders[0], *picture, number.value - session->origin.value,
+        [&](AVPacket& packet) { write(*session, 0, packet); }, queue_.take_captions(number, format_.rate), is_splice);
     ++counts_.pictures;
   }
 
@@ -51,7 +63,20 @@ class FeedWriter final : public Sink {
     std::shared_ptr<AVFormatContext> muxer;
     std::int64_t next_picture = 0;
     std::vector<HeldSound> sound;  // by track
+    std::set<FrameNumber> splices;  // to come, each of which must begin with a key frame
   };
+
+  // The multiplexer adds twice its delay to every timestamp.
+  void send_splice(Session& session, const DataQueue::Splice& splice) try {
+    const Nanos since = splice.time - frame_start(session.origin, format_.rate) + 2 * kMuxDelay;
+    const std::lock_guard lock(mutex_);
+    for (const auto& [section, pre_roll] : to_scte35(splice.message, av_rescale(since.count(), kVideoClockRate, kNanosPerSecond))) {
+      if (!link_.send(inserter_.packets_of(section))) ++counts_.overruns;
+      session.splices.insert(frame_at(splice.time + pre_roll + frame_period(format_.rate) / 2, format_.rate));
+    }
+  } catch (const std::runtime_error&) {
+    ++counts_.malformed;
+  }
 
   void put_track(Session& session, std::size_t track, SampleNumber first, std::span<const float> sound) {
     const TrackPlace place = places_[track];
@@ -89,12 +114,15 @@ class FeedWriter final : public Sink {
 
   std::shared_ptr<Session> begin(FrameNumber now, int second) {
     auto session = std::make_shared<Session>(Session{link_.spells(), {now.value - second}, now});
-    if (first_track_ > 0) session->encoders.push_back(open_picture_encoder(format_, spec_.hevc, spec_.bit_rate, second, pixels_of(spec_)));
+    if (first_track_ > 0)
+      session->encoders.push_back(
+          open_picture_encoder(format_, spec_.hevc, spec_.bit_rate, second, pixels_of(spec_)));
     for (const TrackPlace& place : places_)
       session->encoders.push_back(open_sound_encoder(static_cast<int>(place.count)));
     session->sound.resize(places_.size());
     session->io = new_io(7 * kTsBytes, this, nullptr, [](void* self, std::uint8_t* bytes, int size) {
       auto& writer = *static_cast<FeedWriter*>(self);
+      if (writer.has_data_) writer.inserter_.list_in(MutableBytes(bytes, size));
       if (!writer.link_.send(Bytes(bytes, size))) ++writer.counts_.overruns;
       return size;
     });
@@ -103,8 +131,7 @@ class FeedWriter final : public Sink {
     session->muxer = {muxer, avformat_free_context};
     muxer->pb = session->io.get();
     muxer->flush_packets = 1;
-    muxer->max_delay =
-        200'000;  // microseconds by which the clock reference leads: more than the encoder's buffer
+    muxer->max_delay = kMuxDelay / 1us;
     for (const Coder& encoder : session->encoders)
       av_checked(
           avcodec_parameters_from_context(avformat_new_stream(muxer, nullptr)->codecpar, encoder.get()),
@@ -127,7 +154,9 @@ class FeedWriter final : public Sink {
   std::vector<std::size_t> channels_;
   std::vector<TrackPlace> places_ = in_pairs(channels_);
   std::size_t first_track_;  // its place among the streams
-  CaptionQueue& captions_;
+  bool has_data_;
+  SpliceInserter inserter_;
+  DataQueue& queue_;
   Counts& counts_;
   std::mutex mutex_;
   std::shared_ptr<Session> session_;
@@ -141,8 +170,8 @@ AVPixelFormat pixels_of(const SrtSpec& spec) {
 }
 
 std::unique_ptr<Sink> make_feed_writer(SrtLink& link, const SrtSpec& spec, const GatewayLevels& levels,
-                                       CaptionQueue& captions, Counts& counts) {
-  return std::make_unique<FeedWriter>(link, spec, levels, captions, counts);
+                                       DataQueue& queue, Counts& counts) {
+  return std::make_unique<FeedWriter>(link, spec, levels, queue, counts);
 }
 
 }  // namespace fabric::gateway

@@ -39,7 +39,8 @@ class Interlacer final : public Sink {
     const Frame before = std::exchange(last_, picture);
     const bool follows = std::exchange(last_number_, number) + 1 == number;
     if (number.value % 2 != 0)
-      sink_->put_picture(FrameNumber{number.value / 2}, weave(follows && before ? *before : *picture, *picture, false));
+      sink_->put_picture(FrameNumber{number.value / 2},
+                         weave(follows && before ? *before : *picture, *picture, false));
   }
   void put_sound(std::size_t level, SampleNumber first, std::span<const float> sound) override {
     sink_->put_sound(level, first, sound);
@@ -76,7 +77,8 @@ void FieldPairs::note(const AVPacket& packet) {
   }
   std::uint8_t* out = nullptr;
   int size = 0;
-  av_parser_parse2(parser_.get(), parsed_.get(), &out, &size, packet.data, packet.size, packet.pts, packet.dts, 0);
+  av_parser_parse2(parser_.get(), parsed_.get(), &out, &size, packet.data, packet.size, packet.pts,
+                   packet.dts, 0);
   constexpr std::size_t kMostInDecoder = 256;
   if (is_top_.size() == kMostInDecoder) is_top_.clear();
   if (parser_->picture_structure == AV_PICTURE_STRUCTURE_TOP_FIELD) is_top_[packet.pts] = true;
@@ -88,11 +90,13 @@ Frame FieldPairs::take(const Frame& picture) {
   const auto field = is_top_.extract(picture->pts);
   const Frame top = std::exchange(first_, field && field.mapped() ? picture : nullptr);
   if (!field) return picture;
-  const bool pairs = top && !field.mapped() && top->width == picture->width && top->height == picture->height &&
-                     top->format == picture->format;
+  const bool pairs = top && !field.mapped() && top->width == picture->width &&
+                     top->height == picture->height && top->format == picture->format;
   return pairs ? weave(*top, *picture, true) : nullptr;
 }
 
-std::unique_ptr<Sink> make_interlacer(std::unique_ptr<Sink> sink) { return std::make_unique<Interlacer>(std::move(sink)); }
+std::unique_ptr<Sink> make_interlacer(std::unique_ptr<Sink> sink) {
+  return std::make_unique<Interlacer>(std::move(sink));
+}
 
 }  // namespace fabric::gateway

@@ -25,7 +25,8 @@ class FieldPairs {
   Frame first_;
 };
 
-// Gives `sink` an interlaced picture for each two: the even rows of the first, and the odd rows of the second.
+// Gives `sink` an interlaced picture for each two: the even rows of the first, and the odd rows of the
+// second.
 std::unique_ptr<Sink> make_interlacer(std::unique_ptr<Sink> sink);
 
 }  // namespace fabric::gateway

@@ -74,11 +74,13 @@ Gateway::Gateway(const GatewaySpec& spec) : name_(spec.name) {
 void Gateway::open_output(const GatewaySpec& spec, const GatewayLevels& out) {
   const SrtSpec srt = spec.srt.value_or(SrtSpec{});
   if (!spec.source) link_ = std::make_unique<SrtLink>(srt, false);
-  sink_ = link_ ? make_feed_writer(*link_, srt, out, captions_, counts_) : make_rtp_writer(out, captions_, counts_);
+  sink_ = link_ ? make_feed_writer(*link_, srt, out, data_, counts_)
+                : make_rtp_writer(out, data_, counts_);
   if (out.video.format.interlaced) sink_ = make_interlacer(std::move(sink_));
   if (!link_) return;
-  auto steady = std::make_unique<SteadySink>(std::move(sink_), picture_, out.channels(),
-                                             [rate = picture_.rate] { return frame_at(host_time(), rate); }, pixels_of(srt));
+  auto steady = std::make_unique<SteadySink>(
+      std::move(sink_), picture_, out.channels(),
+      [rate = picture_.rate] { return frame_at(host_time(), rate); }, pixels_of(srt));
   steady_ = steady.get();
   sink_ = std::move(steady);
 }
@@ -86,7 +88,8 @@ void Gateway::open_output(const GatewaySpec& spec, const GatewayLevels& out) {
 void Gateway::open_input(const GatewayLevels& in, const GatewayLevels& out, AVPixelFormat pixels) {
   reader_ = std::make_unique<PictureReader>(in.video.format);
   scaler_ = std::make_unique<Scaler>(picture_, pixels);
-  auto video = in.has_video() ? listen_at(in.video.edge) : nullptr;  // all before any thread, since they may throw
+  auto video =
+      in.has_video() ? listen_at(in.video.edge) : nullptr;  // all before any thread, since they may throw
   auto data = in.data ? listen_at(in.data->edge) : nullptr;
   std::vector<std::shared_ptr<runtime::UdpSocket>> audio(in.audio.size());
   std::ranges::transform(in.audio, audio.begin(), listen_at, &GatewayLevels::Stream::edge);
@@ -94,13 +97,17 @@ void Gateway::open_input(const GatewayLevels& in, const GatewayLevels& out, AVPi
     const GatewayLevels::Stream& from = in.audio[at];
     const auto to = std::ranges::find(out.audio, from.level, &GatewayLevels::Stream::level);
     if (to == out.audio.end()) continue;
-    start_receiving(audio[at], from.edge.payload_type, counts_,
+    start_receiving(
+        audio[at], from.edge.payload_type, counts_,
         std::bind_front(&Gateway::take_sound, this, to - out.audio.begin(), from.format, to->format));
   }
   if (in.data) {
-    start_receiving(std::move(data), in.data->edge.payload_type, counts_, [this](const wire::RtpPacket& packet) {
-      if (link_->connected()) captions_.add(read_captions(packet.payload));
-    });
+    start_receiving(std::move(data), in.data->edge.payload_type, counts_,
+                    [this](const wire::RtpPacket& packet) {
+                      const Rate rate = picture_.rate;
+      const FrameNumber frame = frame_of(unwrap(packet.header.timestamp, frame_ticks(frame_at(host_time(), rate), rate)), rate);
+      if (link_->connected()) data_.add(frame_start(frame, rate), read_ancillary(packet.payload));
+                    });
   }
   if (video)
     start_receiving(std::move(video), in.video.edge.payload_type, counts_,
@@ -140,12 +147,13 @@ void Gateway::play_feed(const GatewayLevels& source) {
     std::unique_lock lock(feed_mutex_);
     on_backup_ = backup_ && choice.takes_backup(played, other, frame_period(rate));
     if (on_backup_) std::swap(played, other);
-    is_other_whole_ = (source.has_video() ? other.picture && !other.frozen : !other.sound.empty()) && other.faults.empty();
+    is_other_whole_ =
+        (source.has_video() ? other.picture && !other.frozen : !other.sound.empty()) && other.faults.empty();
     for (const auto& [level, fault] : played.faults) sound_faults_[source.audio[level].level] = fault;
     lock.unlock();
     if (played.picture)
       queue_picture([this, frame, picture = played.picture] { sink_->put_picture(frame, picture); });
-    if (source.data) captions_.add(played.captions);
+    if (source.data) data_.add(frame_start(frame, rate), played.data);
     if (played.picture) sink_->put_data(frame);
     for (std::size_t level = 0; level < played.sound.size(); ++level) {
       if (played.faults.contains(level)) {
@@ -175,8 +183,10 @@ void Gateway::take_picture_packet(const Format& format, const wire::RtpPacket& p
       unwrap(last_.timestamp, frame_ticks(frame_at(host_time(), format.rate), format.rate)), format.rate);
   queue_picture([this, frame, format, payloads = std::exchange(payloads_, {})] {
     reader_->read(payloads, first_sample(frame, format.rate).value, [&](const Frame& picture) {
-      picture->interlaced_frame = picture->top_field_first = format.interlaced ? 1 : 0;  // whatever its coding says
-      scaler_->convert(*picture, std::bind_front(&Gateway::repeat_picture, this, as_progressive(format).rate));
+      picture->interlaced_frame = picture->top_field_first =
+          format.interlaced ? 1 : 0;  // whatever its coding says
+      scaler_->convert(*picture,
+                       std::bind_front(&Gateway::repeat_picture, this, as_progressive(format).rate));
     });
   });
 }
@@ -186,7 +196,8 @@ void Gateway::repeat_picture(Rate from, const Frame& picture) {
   const auto first_filled = [&](FrameNumber frame) {
     return frame_at(frame_start(frame, from) + frame_period(picture_.rate) / 2 - 1us, picture_.rate);
   };
-  const FrameNumber frame = frame_of(SampleNumber{picture->pts + 2}, from);  // a second field's may be rounded down
+  const FrameNumber frame =
+      frame_of(SampleNumber{picture->pts + 2}, from);  // a second field's may be rounded down
   for (FrameNumber out = first_filled(frame); out < first_filled(frame + 1); out = out + 1)
     sink_->put_picture(out, picture);
 }
@@ -227,8 +238,10 @@ void Gateway::report_feeds(pb::GatewayReport& report) {
   other.set_reason(is_other_whole ? "it has only just come back" : "it lacks pictures or sound");
   (on_backup ? main_ : backup_)->report(other);
   if (on_backup || !is_other_whole)
-    *report.mutable_reason() += fmt::format("{}{}: {}", report.reason().empty() ? "" : "; ",
-        on_backup ? "it plays its backup feed, and as for the main" : "its backup feed is not ready", other.reason());
+    *report.mutable_reason() += fmt::format(
+        "{}{}: {}", report.reason().empty() ? "" : "; ",
+        on_backup ? "it plays its backup feed, and as for the main" : "its backup feed is not ready",
+        other.reason());
 }
 
 pb::GatewayReport Gateway::report() {
@@ -236,7 +249,9 @@ pb::GatewayReport Gateway::report() {
   const bool sends_black = steady_ != nullptr && steady_->sends_black();
   const std::uint64_t sounds = sounds_;
   const bool has_video = picture_.width != 0;
-  const bool live = (has_video ? std::exchange(reported_pictures_, pictures) != pictures : std::exchange(reported_sounds_, sounds) != sounds) && !sends_black;
+  const bool live = (has_video ? std::exchange(reported_pictures_, pictures) != pictures
+                               : std::exchange(reported_sounds_, sounds) != sounds) &&
+                    !sends_black;
   std::unique_lock lock(feed_mutex_);
   const std::string sound_faults = describe(std::exchange(sound_faults_, {}));
   lock.unlock();
@@ -248,7 +263,8 @@ pb::GatewayReport Gateway::report() {
   if (runtime::true_now() - overran_at_ < kLossIsTold)
     report.set_reason("it drops media for want of CPU or bandwidth");
   if (!sound_faults.empty()) report.set_reason(sound_faults);
-  if (!live) report.set_reason(fmt::format("no {} that it can decode is coming", has_video ? "picture" : "sound"));
+  if (!live)
+    report.set_reason(fmt::format("no {} that it can decode is coming", has_video ? "picture" : "sound"));
   if (sends_black) report.mutable_reason()->append(", so it sends black");
   report.set_written(epoch_ns(runtime::true_now()));
   report.set_pid(getpid());

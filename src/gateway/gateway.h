@@ -37,7 +37,7 @@ class Gateway {
   std::uint64_t reported_pictures_ = 0, reported_sounds_ = 0, reported_overruns_ = 0;
   TrueTime overran_at_;
   std::atomic<std::uint64_t> sounds_ = 0;  // that have been passed on
-  CaptionQueue captions_;
+  DataQueue data_;
   std::unique_ptr<SrtLink> link_;  // if it sends a feed
   std::unique_ptr<Sink> sink_;
   SteadySink* steady_ = nullptr;  // that, if it sends a feed
@@ -45,7 +45,7 @@ class Gateway {
   std::unique_ptr<IncomingFeed> main_, backup_;
   std::mutex feed_mutex_;
   bool on_backup_ = false;
-  bool is_other_whole_ = false;  // the feed that does not play
+  bool is_other_whole_ = false;                      // the feed that does not play
   std::map<std::string, std::string> sound_faults_;  // by level, since the last report
 
   std::unique_ptr<PictureReader> reader_;

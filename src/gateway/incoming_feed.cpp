@@ -14,7 +14,8 @@ IncomingFeed::IncomingFeed(const SrtSpec& spec, const GatewayLevels& source, Cou
     : source_(source),
       counts_(counts),
       link_(spec, true),
-      synchroniser_(source.channels(), samples_in(spec.buffer + 2 * frame_period(source.video.format.rate)), source.has_video()) {
+      synchroniser_(source.channels(), samples_in(spec.buffer + 2 * frame_period(source.video.format.rate)),
+                    source.has_video()) {
   std::thread(&SrtLink::stay_connected, &link_).detach();
   std::thread(&IncomingFeed::receive, this).detach();
 }
@@ -28,21 +29,22 @@ void IncomingFeed::receive() {
   const auto adder = [this](auto add) {
     return [this, add](double time, auto... content) {
       const std::lock_guard lock(mutex_);
-      if (!std::invoke(add, synchroniser_, sample_at(host_time()).value, time, std::move(content)...)) ++counts_.malformed;
+      if (!std::invoke(add, synchroniser_, sample_at(host_time()).value, time, std::move(content)...))
+        ++counts_.malformed;
     };
   };
   const auto expect = [this](Claims claims) {
     const std::lock_guard lock(mutex_);
     synchroniser_.expect(std::move(claims));
   };
-  const auto caption = [this](double time, Bytes triplets) {
+  const auto add_data = [this](double time, PictureData data) {
     const std::lock_guard lock(mutex_);
-    synchroniser_.add_captions(time, triplets);
+    synchroniser_.add_data(time, std::move(data));
   };
   while (true) {
     link_.await_peer();
     read_feed(std::bind_front(&SrtLink::receive, &link_), source_,
-              {adder(&Synchroniser::add_picture), adder(&Synchroniser::add_sound), expect, caption}, counts_);
+              {adder(&Synchroniser::add_picture), adder(&Synchroniser::add_sound), expect, add_data}, counts_);
   }
 }
 

@@ -69,8 +69,8 @@ class RtpSender {
 
 class RtpWriter final : public Sink {
  public:
-  RtpWriter(const GatewayLevels& levels, CaptionQueue& captions, Counts& counts)
-      : format_(levels.video.format), captions_(captions), counts_(counts) {
+  RtpWriter(const GatewayLevels& levels, DataQueue& queue, Counts& counts)
+      : format_(levels.video.format), queue_(queue), counts_(counts) {
     if (levels.has_video()) video_ = std::make_unique<RtpSender>(levels.video.edge, counts);
     if (levels.data) data_ = std::make_unique<RtpSender>(levels.data->edge, counts);
     if (format_.compressed()) {
@@ -94,10 +94,12 @@ class RtpWriter final : public Sink {
     ++counts_.pictures;
   }
 
-  // A frame with no captions has an empty payload, or the level would be missing.
+  // A frame with no data has an empty payload, or the level would be missing.
   void put_data(FrameNumber number) override {
     if (!data_) return;
-    std::vector<std::uint8_t> payload = write_captions(captions_.take(number, format_.rate), number, format_.rate);
+    PictureData data{queue_.take_captions(number, format_.rate)};
+    for (DataQueue::Splice& splice : queue_.take_splices()) data.splices.push_back(std::move(splice.message));
+    std::vector<std::uint8_t> payload = write_ancillary(data, number, format_.rate);
     wire::put16(payload.data(), data_->sequence() >> 16U);
     data_->add(frame_ticks(number, format_.rate).value, true, payload);
     data_->flush();
@@ -130,7 +132,7 @@ class RtpWriter final : public Sink {
     wire::operations_of(format_).cut(format_, number, frame, fragments);
     for (const wire::Fragment& each : fragments)
       video_->add(frame_ticks(number, format_.rate).value, each.ends_field,
-                 Bytes(each.header).first(each.header_bytes), each.body);
+                  Bytes(each.header).first(each.header_bytes), each.body);
   }
 
   void send_raw(FrameNumber number, const AVFrame& picture) {
@@ -149,12 +151,13 @@ class RtpWriter final : public Sink {
       const std::size_t size = packer_->pack(n, groups_, video_->sequence(), payload.data());
       const bool is_second = format_.interlaced && n >= packer_->packet_count() / 2;
       const Rate fields{2 * format_.rate.num, format_.rate.den};
-      video_->add(frame_ticks(FrameNumber{2 * number.value + (is_second ? 1 : 0)}, fields).value, packer_->ends_field(n), Bytes(payload).first(size));
+      video_->add(frame_ticks(FrameNumber{2 * number.value + (is_second ? 1 : 0)}, fields).value,
+                  packer_->ends_field(n), Bytes(payload).first(size));
     }
   }
 
   Format format_;
-  CaptionQueue& captions_;
+  DataQueue& queue_;
   Counts& counts_;
   std::unique_ptr<RtpSender> video_, data_;
   std::vector<std::pair<Format, std::unique_ptr<RtpSender>>> audio_;
@@ -166,8 +169,8 @@ class RtpWriter final : public Sink {
 
 }  // namespace
 
-std::unique_ptr<Sink> make_rtp_writer(const GatewayLevels& levels, CaptionQueue& captions, Counts& counts) {
-  return std::make_unique<RtpWriter>(levels, captions, counts);
+std::unique_ptr<Sink> make_rtp_writer(const GatewayLevels& levels, DataQueue& queue, Counts& counts) {
+  return std::make_unique<RtpWriter>(levels, queue, counts);
 }
 
 PictureReader::PictureReader(const Format& format)

@@ -9,7 +9,7 @@
 namespace fabric::gateway {
 
 // Sends to a source's inputs. It takes pictures in pixels_of() their format.
-std::unique_ptr<Sink> make_rtp_writer(const GatewayLevels& levels, CaptionQueue& captions, Counts& counts);
+std::unique_ptr<Sink> make_rtp_writer(const GatewayLevels& levels, DataQueue& queue, Counts& counts);
 
 // One picture's payloads, in order.
 using Payloads = std::vector<std::vector<std::uint8_t>>;

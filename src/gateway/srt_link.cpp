@@ -33,7 +33,8 @@ void set_text(SRTSOCKET socket, SRT_SOCKOPT option, const std::string& text) {
 
 }  // namespace
 
-SrtLink::SrtLink(SrtSpec spec, bool receives) : spec_(std::move(spec)), receives_(receives), reason_("it has yet to connect") {
+SrtLink::SrtLink(SrtSpec spec, bool receives)
+    : spec_(std::move(spec)), receives_(receives), reason_("it has yet to connect") {
   srt_checked(srt_startup());
   srt_setloghandler(
       nullptr, [](void*, int, const char*, int, const char*, const char*) {});  // a peer could fill the log
@@ -113,8 +114,10 @@ void SrtLink::listen(SRTSOCKET listener) {
 }
 
 void SrtLink::call(SRTSOCKET socket) {
-  if (srt_connect(socket, runtime::Address(spec_.address, spec_.port).generic(), sizeof(sockaddr_in)) == SRT_ERROR)
-    throw std::runtime_error(std::string("the call failed: ") + srt_rejectreason_str(srt_getrejectreason(socket)));
+  if (srt_connect(socket, runtime::Address(spec_.address, spec_.port).generic(), sizeof(sockaddr_in)) ==
+      SRT_ERROR)
+    throw std::runtime_error(std::string("the call failed: ") +
+                             srt_rejectreason_str(srt_getrejectreason(socket)));
   add(socket);
   while (connected()) std::this_thread::sleep_for(kRetry / 5);
 }
@@ -141,7 +144,8 @@ void SrtLink::await_peer() {
 }
 
 std::size_t SrtLink::receive(MutableBytes buffer) {
-  const int size = srt_recv(reading_, reinterpret_cast<char*>(buffer.data()), static_cast<int>(buffer.size()));
+  const int size =
+      srt_recv(reading_, reinterpret_cast<char*>(buffer.data()), static_cast<int>(buffer.size()));
   if (size > 0) expected_by_ = runtime::true_now() + kLongestHold;
   return std::max(0, size);
 }
@@ -150,7 +154,9 @@ std::size_t SrtLink::receive(MutableBytes buffer) {
 bool SrtLink::send(Bytes message) {
   bool sent = true;
   for (const SRTSOCKET peer : peers())
-    sent = srt_send(peer, reinterpret_cast<const char*>(message.data()), static_cast<int>(message.size())) > 0 && sent;
+    sent =
+        srt_send(peer, reinterpret_cast<const char*>(message.data()), static_cast<int>(message.size())) > 0 &&
+        sent;
   return sent;
 }
 

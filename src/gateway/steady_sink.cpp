@@ -17,7 +17,9 @@ Frame black_picture(const Format& format, AVPixelFormat pixels) {
   picture->format = pixels;
   av_checked(av_frame_get_buffer(picture.get(), 0), "cannot hold a picture");
   const std::ptrdiff_t rows[] = {picture->linesize[0], picture->linesize[1], picture->linesize[2], 0};
-  av_checked(av_image_fill_black(picture->data, rows, pixels, AVCOL_RANGE_MPEG, picture->width, picture->height), "cannot make black");
+  av_checked(
+      av_image_fill_black(picture->data, rows, pixels, AVCOL_RANGE_MPEG, picture->width, picture->height),
+      "cannot make black");
   return picture;
 }
 

@@ -63,15 +63,18 @@ void Synchroniser::begin_timeline(double now, double transit) {
   next.running_ = true;
   next.delay_ = next.wanted_delay_ = transit + buffer_;
   next.window_began_ = now;
-  for (auto& [time, picture] : pictures_) next.pictures_.emplace_back(time + delay_ - next.delay_, std::move(picture));
+  for (auto& [time, picture] : pictures_)
+    next.pictures_.emplace_back(time + delay_ - next.delay_, std::move(picture));
   *this = std::move(next);
 }
 
-// One wild timestamp moves nothing: it takes two late arrivals, or three strays, in a row. A timestamp that has
-// run on much further than the last did, and than the clock has, is a step. A burst after a pause has none.
+// One wild timestamp moves nothing: it takes two late arrivals, or three strays, in a row. A timestamp that
+// has run on much further than the last did, and than the clock has, is a step. A burst after a pause has
+// none.
 bool Synchroniser::admit(double now, double time, Arrivals& arrivals, bool leads) {
   const double transit = now - time;
-  const bool stepped = leads && arrivals.last && arrivals.step > 0 && arrivals.transit - transit > samples_in(kLeastStep) &&
+  const bool stepped = leads && arrivals.last && arrivals.step > 0 &&
+                       arrivals.transit - transit > samples_in(kLeastStep) &&
                        time - *arrivals.last > samples_in(kLeastStep) + 3 * arrivals.step;
   const bool stray = stepped || std::abs(transit + buffer_ - delay_) > samples_in(kFarJump);
   arrivals.strays = stray ? std::min(arrivals.strays + 1, 3) : 0;
@@ -123,9 +126,9 @@ bool Synchroniser::add_sound(double now, double time, TrackPlace place, std::spa
   return true;
 }
 
-void Synchroniser::add_captions(double time, Bytes triplets) {
-  if (captions_.size() == kMostPictures) captions_.pop_front();
-  captions_.emplace_back(time, Triplets(triplets.begin(), triplets.end()));
+void Synchroniser::add_data(double time, PictureData data) {
+  if (data_.size() == kMostPictures) data_.pop_front();
+  data_.emplace_back(time, std::move(data));
 }
 
 void Synchroniser::expect(Claims claims) {
@@ -192,12 +195,13 @@ Synchroniser::Played Synchroniser::play(double now, std::int64_t samples) {
   const auto length = static_cast<double>(samples);
   const double time = now - delay_;
   Played played{pick(time + length / 2)};
-  played.frozen = played.picture && pictures_.size() == 1 && time - pictures_[0].first > length + 2 * picture_arrivals_.step;
+  played.frozen = played.picture && pictures_.size() == 1 &&
+                  time - pictures_[0].first > length + 2 * picture_arrivals_.step;
   // One with a wild timestamp must not hold up the rest.
-  for (; !captions_.empty(); captions_.pop_front()) {
-    const double ahead = captions_[0].first - time;
+  for (; !data_.empty(); data_.pop_front()) {
+    const double ahead = data_[0].first - time;
     if (ahead > length / 2 && ahead < buffer_ + samples_in(kFarJump)) break;
-    std::ranges::copy(captions_[0].second, std::back_inserter(played.captions));
+    played.data.add(data_[0].second);
   }
   steer(now, length);
   if (!played.picture && tracks_.empty()) return played;

@@ -12,7 +12,7 @@
 #include <span>
 #include <vector>
 
-#include "gateway/captions.h"
+#include "gateway/ancillary.h"
 #include "gateway/tracks.h"
 
 struct AVFrame;
@@ -30,7 +30,7 @@ class Synchroniser {
   // These return false for a timestamp that fits nowhere.
   bool add_picture(double now, double time, Frame picture);
   bool add_sound(double now, double time, TrackPlace place, std::span<const float> sound);
-  void add_captions(double time, Bytes triplets);
+  void add_data(double time, PictureData data);
 
   // Replaces the places that are owed sound. Any that is then given some is owed it too.
   void expect(Claims claims);
@@ -41,8 +41,8 @@ class Synchroniser {
     Frame picture;                              // null if there has been none lately
     std::vector<std::vector<float>> sound;      // by level; none if the whole feed has stopped
     std::map<std::size_t, std::string> faults;  // why, by each level that has none
-    bool frozen = false;  // the next picture is overdue
-    Triplets captions;
+    bool frozen = false;                        // the next picture is overdue
+    PictureData data;
   };
   Played play(double now, std::int64_t samples);
 
@@ -85,7 +85,7 @@ class Synchroniser {
 
   std::deque<std::pair<double, Frame>> pictures_;
   double lean_ = 0;
-  std::deque<std::pair<double, Triplets>> captions_;
+  std::deque<std::pair<double, PictureData>> data_;
   std::map<TrackPlace, Track> tracks_;  // that have sound to play
 };
 

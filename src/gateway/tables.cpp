@@ -17,6 +17,7 @@ using boost::endian::load_big_u32;
 constexpr std::uint8_t kMapTable = 2;
 constexpr std::uint8_t kPrivateData = 6;
 constexpr std::size_t kMostCodings = 1 << 16;  // a stranger writes the tables
+constexpr std::size_t kMostSplices = 64;
 
 // Sound that libavformat may take for data: bare MPEG-4 audio, and MPEG-H.
 constexpr std::uint8_t kSoundTypes[] = {0x1C, 0x2D, 0x2E};
@@ -74,11 +75,12 @@ void Tables::take_packet(Bytes packet) {
 void Tables::take_sections(int pid, Bytes more) {
   std::vector<std::uint8_t>& held = sections_[pid];
   held.insert(held.end(), more.begin(), more.end());
-  while (!held.empty() && held[0] == kMapTable) {
+  while (!held.empty() && (held[0] == kMapTable || held[0] == kSpliceTable)) {
     if (held.size() < 3 || held.size() < 3 + length_at(held, 1)) return;
     const Bytes section = Bytes(held).first(3 + length_at(held, 1));
     if (av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX, section.data(), section.size()) == 0)
-      take_map(section);
+      held[0] == kMapTable ? take_map(section) : splices_.push_back({pid, {section.begin(), section.end()}});
+    if (splices_.size() > kMostSplices) splices_.pop_front();
     held.erase(held.begin(), held.begin() + std::ssize(section));
   }
   sections_.erase(pid);
@@ -98,6 +100,11 @@ void Tables::take_map(Bytes section) {
     if (std::exchange(known, coding) != coding) recoded_.insert(programme);
     at += kEntry + descriptors;
   }
+}
+
+bool Tables::has_splices(int programme, int pid) const {
+  const auto found = codings_.find({programme, pid});
+  return found != codings_.end() && found->second.type == kSpliceType;
 }
 
 bool Tables::is_unnamed(int programme, int pid) const {

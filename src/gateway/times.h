@@ -40,8 +40,8 @@ inline constexpr Nanos kLossIsTold = 10s;
 // A step of timestamps under this is waited out, as a pause would be.
 inline constexpr Nanos kLeastStep = 250ms;
 
-// A backup differs in delay from its main, so a change of feed is itself a jump. One lost frame of sound is not
-// worth that, and nor is a main that has only just come back.
+// A backup differs in delay from its main, so a change of feed is itself a jump. One lost frame of sound is
+// not worth that, and nor is a main that has only just come back.
 inline constexpr Nanos kLeaveFeedAfter = 80ms;
 inline constexpr Nanos kReturnToMainAfter = 10s;
 

@@ -33,15 +33,19 @@ struct ChosenStreams {
   std::vector<int> sound;      // the PID of every track, since one that cannot be decoded has its place too
 };
 
-// The feed's tables decide, since which packet comes first depends on when the feed was joined. Unnamed data may
-// be sound, as untagged PCM is. So it keeps a place if a track follows, which could else play on its channels.
-std::optional<ChosenStreams> choose_streams(const AVFormatContext& input, const Tables& tables, bool has_video) {
+// The feed's tables decide, since which packet comes first depends on when the feed was joined. Unnamed data
+// may be sound, as untagged PCM is. So it keeps a place if a track follows, which could else play on its
+// channels.
+std::optional<ChosenStreams> choose_streams(const AVFormatContext& input, const Tables& tables,
+                                            bool has_video) {
   for (const AVProgram* programme : std::span(input.programs, input.nb_programs)) {
     ChosenStreams chosen{programme->id};
     std::size_t tracks = 0;
     for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
       const AVStream& stream = *input.streams[index];
-      const bool is_sound = stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO || tables.is_sound(programme->id, stream.id);
+      if (tables.has_splices(programme->id, stream.id)) continue;  // which libavformat may take for DTS
+      const bool is_sound =
+          stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO || tables.is_sound(programme->id, stream.id);
       if (has_video && !chosen.picture && has_one_of(kPictureCodecs, stream)) {
         chosen.picture = stream.id;
       } else if (is_sound || tables.is_unnamed(programme->id, stream.id)) {
@@ -67,7 +71,8 @@ class FeedReader {
   FeedReader(const Receive& receive, const GatewayLevels& levels, const FeedHandlers& handlers,
              Counts& counts)
       : receive_(receive),
-        has_video_(levels.has_video()), lineup_(levels.channels()),
+        has_video_(levels.has_video()),
+        lineup_(levels.channels()),
         handlers_(handlers),
         counts_(counts),
         scaler_(levels.video.format, pixels_of(levels.video.format)) {}
@@ -178,7 +183,8 @@ class FeedReader {
     if (stream.codecpar->codec_id == AV_CODEC_ID_HEVC) track.fields.note(packet);
     decode(*track.decoder, packet, [&](const Frame& decoded) {
       const AVFrameSideData* captions = av_frame_get_side_data(decoded.get(), AV_FRAME_DATA_A53_CC);
-      if (captions != nullptr && captions_.size() < kMostCaptionBytes) captions_.insert(captions_.end(), captions->data, captions->data + captions->size);
+      if (captions != nullptr && captions_.size() < kMostCaptionBytes)
+        captions_.insert(captions_.end(), captions->data, captions->data + captions->size);
       const Frame frame = track.fields.take(decoded);
       if (!frame) return;
       if (frame->pts == AV_NOPTS_VALUE) frame->pts = track.next_pts;
@@ -193,9 +199,29 @@ class FeedReader {
     });
   }
 
+  // For the picture that has just been decoded.
+  std::vector<SpliceBytes> splices_due() {
+    std::vector<SpliceBytes> messages;
+    std::erase_if(tables_.splices(), [&](const Tables::Splice& splice) {
+      if (!handlers_.data || !tables_.has_splices(chosen_->programme, splice.pid)) return true;
+      try {
+        Scte104 made = to_scte104(splice.section, ticks_, splices_sent_);
+        if (!made.message.empty()) {
+          messages.push_back(std::move(made.message));
+          ++splices_sent_;
+        }
+        return !made.too_early;
+      } catch (const std::runtime_error&) {
+        ++counts_.malformed;
+        return true;
+      }
+    });
+    return messages;
+  }
+
   void take_picture(int /*pid*/, AVFrame& picture) {
-    if (handlers_.captions && !captions_.empty()) handlers_.captions(static_cast<double>(picture.pts), captions_);
-    captions_.clear();
+    PictureData data{std::exchange(captions_, {}), splices_due()};
+    if (handlers_.data && (!data.captions.empty() || !data.splices.empty())) handlers_.data(static_cast<double>(picture.pts), std::move(data));
     scaler_.convert(
         picture, [&](const Frame& scaled) { handlers_.picture(static_cast<double>(scaled->pts), scaled); });
   }
@@ -240,6 +266,7 @@ class FeedReader {
   std::map<int, Track> tracks_;   // by PID
   std::array<std::uint8_t, 1500> message_{};
   Bytes unread_;
+  std::uint8_t splices_sent_ = 0;
   Triplets captions_;  // since the last whole picture
   bool ended_ = false;
   bool complained_ = false;

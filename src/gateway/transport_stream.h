@@ -14,7 +14,7 @@ struct FeedHandlers {
   std::function<void(double time, Frame picture)> picture;
   std::function<void(double time, TrackPlace place, std::span<const float> sound)> sound;
   std::function<void(Claims claims)> claims;  // once the tables are read, and whenever these change
-  std::function<void(double time, Bytes triplets)> captions = {};
+  std::function<void(double time, PictureData data)> data = {};
 };
 
 // Fills the buffer with one message, and returns its size: 0 once the peer has gone.

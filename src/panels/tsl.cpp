@@ -69,7 +69,8 @@ std::string write(const Display& display, std::string_view label) {
 // Only its count says where it ends. What cannot be a count is given up, as a packet that is malformed.
 std::optional<std::string> Deframer::add_bare(char byte) {
   bare_ += byte;
-  if (bare_.size() < 2 || (word_at(bare_, 0) <= kLongestPacket && bare_.size() - 2 < word_at(bare_, 0))) return std::nullopt;
+  if (bare_.size() < 2 || (word_at(bare_, 0) <= kLongestPacket && bare_.size() - 2 < word_at(bare_, 0)))
+    return std::nullopt;
   return std::exchange(bare_, {});
 }
 

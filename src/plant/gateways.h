@@ -15,7 +15,7 @@ struct SrtSpec {
   Nanos buffer{0};  // of a feed that comes in
   bool hevc = false;
   std::int64_t bit_rate = 0;
-  std::size_t callers = 1;  // at a time
+  std::size_t callers = 1;   // at a time
   bool full_chroma = false;  // 4:2:2
   bool ten_bits = false;
   bool interlaced = false;
@@ -34,8 +34,8 @@ struct GatewayLevels {
   };
   Stream video;  // if there is none, only its rate is set: that at which sound is passed on
   std::vector<Stream> audio;
-  std::string name = {};  // of the source or destination
-  std::optional<Stream> data = {};  // for captions
+  std::string name = {};            // of the source or destination
+  std::optional<Stream> data = {};  // for captions and splices
 
   bool has_video() const { return video.format.width != 0; }
   std::vector<std::size_t> channels() const;  // of each audio level

@@ -53,7 +53,9 @@ bool is_interlaced_feed(const Fields& entry, const SrtSpec& srt, const Format& p
   if (entry.choice("scan", {"progressive", "interlaced"}) == 0) return false;
   if (srt.hevc) entry.fail("scan", "only H.264 is sent interlaced");
   if (!picture.interlaced && (whole_frames_per_second(picture.rate) < 50 || picture.rate.num % 2 != 0))
-    entry.fail("scan", "each field needs a picture, so the destination must be interlaced, or have 50 frames a second or more");
+    entry.fail("scan",
+               "each field needs a picture, so the destination must be interlaced, or have 50 frames a "
+               "second or more");
   return true;
 }
 
@@ -97,7 +99,8 @@ GatewaySpec read_gateway(const Fields& entry, const Plant& plant) {
   keys.insert(keys.end(), {"name", "each"});
   if (srt) keys.insert(keys.end(), {"passphrase_file", "latency"});
   if (entry.has("call")) keys.emplace_back("stream_id");
-  if (!entry.has("destination")) keys.insert(keys.end(), {"buffer", entry.has("backup_call") ? "backup_call" : "backup_listen"});
+  if (!entry.has("destination"))
+    keys.insert(keys.end(), {"buffer", entry.has("backup_call") ? "backup_call" : "backup_listen"});
   if (entry.has("backup_call")) keys.emplace_back("backup_stream_id");
   if (!entry.has("source")) keys.insert(keys.end(), {"codec", "bit_rate", "sampling", "depth", "scan"});
   if (!entry.has("source") && entry.has("listen")) keys.emplace_back("callers");
@@ -106,7 +109,8 @@ GatewaySpec read_gateway(const Fields& entry, const Plant& plant) {
   GatewaySpec spec{.name = entry.text("name")};
   if (srt) spec.srt = read_srt(entry);
   if (entry.has("backup_listen") || entry.has("backup_call")) spec.backup = read_srt(entry, "backup_");
-  if (spec.backup && spec.backup->listens && spec.srt->listens && spec.backup->port == spec.srt->port && spec.backup->address == spec.srt->address)
+  if (spec.backup && spec.backup->listens && spec.srt->listens && spec.backup->port == spec.srt->port &&
+      spec.backup->address == spec.srt->address)
     entry.fail("backup_listen", "the main feed has that port");
   if (entry.has("destination")) {
     const Destination& destination = plant.destinations[entry.id_of(

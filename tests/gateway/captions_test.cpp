@@ -1,10 +1,9 @@
-#include "gateway/captions.h"
-
 #include <gmock/gmock.h>
 
 #include <random>
 
 #include "base/wire/anc.h"
+#include "gateway/ancillary.h"
 
 namespace fabric::gateway {
 namespace {
@@ -20,7 +19,8 @@ void add_said(Said& said, const Triplets& triplets) {
 }
 
 TEST(Captions, NoneIsLostOrRepeatedAtAnyRate) {
-  const std::pair<Rate, std::size_t> rates[] = {{{24'000, 1001}, 25}, {{25, 1}, 24}, {{30'000, 1001}, 20}, {{50, 1}, 12}, {{60'000, 1001}, 10}};
+  const std::pair<Rate, std::size_t> rates[] = {
+      {{24'000, 1001}, 25}, {{25, 1}, 24}, {{30'000, 1001}, 20}, {{50, 1}, 12}, {{60'000, 1001}, 10}};
   std::mt19937 random(1);
   for (const auto& [rate, each_frame] : rates) {
     CaptionQueue queue;
@@ -28,13 +28,14 @@ TEST(Captions, NoneIsLostOrRepeatedAtAnyRate) {
     for (FrameNumber frame{1000}; frame.value < 1400; frame = frame + 1) {
       Triplets triplets;
       for (int count = 0; count < 4 && frame.value < 1200 && frame.value % 3 == 0; ++count) {
-        for (const auto byte : {0xFC + random() % 4, 1 + random() % 127, random() % 256}) triplets.push_back(byte);
+        for (const auto byte : {0xFC + random() % 4, 1 + random() % 127, random() % 256})
+          triplets.push_back(byte);
       }
       add_said(sent, triplets);
       queue.add(triplets);
-      const std::vector<std::uint8_t> payload = write_captions(queue.take(frame, rate), frame, rate);
+      const std::vector<std::uint8_t> payload = write_ancillary({queue.take(frame, rate)}, frame, rate);
       ASSERT_TRUE(wire::parse_anc(payload));
-      const Triplets read = read_captions(payload);
+      const Triplets read = read_ancillary(payload).captions;
       ASSERT_TRUE(read.size() == 3 * each_frame || frame.value < 1002 || frame.value > 1200) << frame.value;
       add_said(got, read);
     }
@@ -44,10 +45,10 @@ TEST(Captions, NoneIsLostOrRepeatedAtAnyRate) {
 }
 
 TEST(Captions, ADamagedPacketIsPassedOver) {
-  std::vector<std::uint8_t> payload = write_captions({0xFC, 0x94, 0x2C}, FrameNumber{1}, {25, 1});
-  EXPECT_THAT(read_captions(payload), testing::ElementsAre(0xFC, 0x94, 0x2C));
+  std::vector<std::uint8_t> payload = write_ancillary({{0xFC, 0x94, 0x2C}}, FrameNumber{1}, {25, 1});
+  EXPECT_THAT(read_ancillary(payload).captions, testing::ElementsAre(0xFC, 0x94, 0x2C));
   payload[28] ^= 0x18;
-  EXPECT_THAT(read_captions(payload), testing::IsEmpty());
+  EXPECT_THAT(read_ancillary(payload).captions, testing::IsEmpty());
 }
 
 }  // namespace

@@ -244,8 +244,11 @@ TEST(Feed, AShortStepDelaysNothing) {
 
 TEST(Feed, HevcFieldsFillTheFrameInEitherOrder) {
   for (const std::string order : {"tff", "bff"}) {
-    const std::string fields = fmt::format("\"color=s=64x32:r=50,geq=lum='if(eq(mod(N,2),{}),235,100)':cb=128:cr=128\"", order == "tff" ? 0 : 1);
-    const Feed feed(make({.options = "-c:v libx265 -x265-params log-level=none:pools=1:interlace=" + order, .picture = fields}), {});
+    const std::string fields = fmt::format(
+        "\"color=s=64x32:r=50,geq=lum='if(eq(mod(N,2),{}),235,100)':cb=128:cr=128\"", order == "tff" ? 0 : 1);
+    const Feed feed(make({.options = "-c:v libx265 -x265-params log-level=none:pools=1:interlace=" + order,
+                          .picture = fields}),
+                    {});
     const Frame picture = feed.at(3).picture;
     ASSERT_TRUE(picture);
     EXPECT_GT(picture->data[0][1], 90) << order;

@@ -1,6 +1,7 @@
 """Feeds as broadcasters take them, through a real plant: ffmpeg makes them, and judges what comes back."""
 import re
 import shlex
+import statistics
 import subprocess
 import unittest
 
@@ -47,6 +48,32 @@ def with_captions(stream: bytes) -> bytes:
     return b"".join(pictures)
 
 
+def section(table: int, flags: int, body: bytes) -> bytes:
+    whole = bytes([table]) + (flags | len(body) + 4).to_bytes(2, "big") + body
+    crc = 0xFFFFFFFF
+    for byte in whole:
+        crc ^= byte << 24
+        for _ in range(8):
+            crc = crc << 1 ^ (0x104C11DB7 if crc >> 31 else 0)
+    return whole + crc.to_bytes(4, "big")
+
+
+def with_splices(stream: bytes, first_ticks: int) -> bytes:
+    """Each second, a break is announced for three seconds later, on the 13th picture of that second."""
+    def packet(header: str, count: int, payload: bytes) -> bytes:
+        return (bytes.fromhex(header) + bytes([0x10 | count % 16, 0]) + payload).ljust(188, b"\xff")
+
+    listed = section(2, 0xB000, bytes.fromhex("0001c10000 e100 f006 050443554549 1be100f000 86e200f000"))
+    out, pictures = [], 0
+    for each in (stream[at:at + 188] for at in range(0, len(stream), 188)):
+        if each[1:3] == b"\x41\0" and (pictures := pictures + 1) % 25 == 0:
+            ticks = (0xFE << 32 | first_ticks + 3600 * (pictures + 87)).to_bytes(5, "big")
+            head = bytes.fromhex("00 0000000000 ff fff00f 05 0000002a 7f cf")
+            out.append(packet("474200", pictures // 25, section(0xFC, 0x3000, head + ticks + bytes(6))))
+        out.append(packet("475000", each[3], listed) if each[1:3] == b"\x50\0" else each)
+    return b"".join(out)
+
+
 class ForBroadcasters(WithGateways):
     def setUp(self) -> None:
         super().setUp()
@@ -58,15 +85,17 @@ class ForBroadcasters(WithGateways):
     def output_of(self, command: str) -> bytes:
         return subprocess.run(shlex.split(command), cwd=self.dir, capture_output=True).stdout
 
-    def test_fields_and_captions_reach_two_callers_in_ten_bits(self) -> None:
+    def test_fields_captions_and_splices_reach_two_callers_in_ten_bits(self) -> None:
         # Each field is a little brighter than the one before, and 50 of them make a cycle.
         ramp = "color=s=128x72:r=50,geq=lum='20+4*mod(N,50)':cb=128:cr=128,interlace=lowpass=0"
         made = self.output_of(f'ffmpeg -f lavfi -i "{ramp}" -t 90 -c:v libx264 -flags +ildct -top 1 -qp 4 '
                               "-g 25 -bf 0 -threads 1 -f h264 -")
         (self.dir / "in.h264").write_bytes(with_captions(made))
         self.await_status("match-in", reason="nobody has called")
-        self.ffmpeg("-re -framerate 25 -i in.h264 -c copy -bsf:v setts=ts=N/25/TB -f mpegts "
-                    f"srt://127.0.0.1:{self.ports[6]}")
+        feed = self.output_of("ffmpeg -framerate 25 -i in.h264 -c copy -bsf:v setts=ts=N/25/TB -muxrate 800k "
+                              "-muxdelay 0.1 -f mpegts -")
+        (self.dir / "in.ts").write_bytes(with_splices(feed, first_ticks=18_000))
+        self.ffmpeg(f"-re -f u8 -ar 100000 -i in.ts -f u8 srt://127.0.0.1:{self.ports[6]}")
         self.plant.wait_for("world", video="match")
         self.await_status("match-in", status="live")
         for count, file in enumerate(("a.ts", "b.ts"), 1):
@@ -83,6 +112,19 @@ class ForBroadcasters(WithGateways):
                                 "-vsync 0 -pix_fmt gray -f rawvideo -")
         rises = sum(2 <= after - before <= 7 for before, after in zip(fields, fields[1:]))
         self.assertGreater(rises, 0.6 * len(fields), list(fields))  # two fields in the wrong order never do
+
+        def spliced() -> list[int]:
+            """How bright the first field is, of each key frame at which a splice is timed."""
+            told = re.findall(b"\x47\x41\xf4.\0\xfc.{12}\5\0\0\0\x2a\x7f\xcf.(....)",
+                              (self.dir / "a.ts").read_bytes(), re.DOTALL)
+            shown = subprocess.run(shlex.split("ffmpeg -copyts -i a.ts -vf field,format=yuv420p,showinfo "
+                                               "-an -f null -"), cwd=self.dir, capture_output=True).stderr
+            keys = dict(re.findall(rb"pts: *(\d+) .*iskey:1.*mean:\[(\d+)", shown))
+            return [int(keys[ticks]) for each in told if (ticks := b"%d" % int.from_bytes(each, "big")) in keys]
+
+        self.assertIn(b"scte_35", self.output_of("ffprobe -show_streams a.ts"))
+        wait_until(lambda: len(spliced()) >= 3, "splices fall on key frames")
+        self.assertLessEqual(abs(statistics.median(spliced()) - (20 + 8 * 12)), 12, spliced())
 
     def test_commentary_has_a_backup_and_goes_out_alone(self) -> None:
         def send(port: int, hertz: int) -> "subprocess.Popen[bytes]":

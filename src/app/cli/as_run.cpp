@@ -74,13 +74,18 @@ struct AsRunCommand {
     if (!since.empty()) target += "&since=" + period.since;
     std::string before = until.empty() && is_export ? kEndOfTime : period.until;
     std::set<std::string> warnings;  // two answers may tell of one gap
+    // A take that was cancelled ahead of its time belongs to that time, and not to "the last minute".
+    const auto is_yet_to_come = [&](const boost::json::value& line) {
+      return !since.empty() && until.empty() && line.at("result") == "cancelled" &&
+             api::read_time_ns("time", text_of(line, "time")) > epoch_ns(replicas.start().time);
+    };
     do {
       const boost::json::value lines =
           replicas.read_confirmed(before.empty() ? target : target + "&until=" + std::exchange(before, {}));
       for (const boost::json::value& line : lines.as_array()) {
         if (line.at("result") == "more" && is_export && !since.empty()) {
           before = text_of(line, "time");
-        } else if (line.at("action") != "log" || warnings.insert(text_of(line, "reason")).second) {
+        } else if (line.at("action") == "log" ? warnings.insert(text_of(line, "reason")).second : !is_yet_to_come(line)) {
           use(line);
         }
       }

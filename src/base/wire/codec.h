@@ -25,7 +25,7 @@ struct PayloadFacts {
   bool second_field = false;
   bool dependent = false;  // a decoder cannot start on its frame
   bool has_parameter_sets = false;
-  bool has_picture = true;  // or only headers
+  bool has_picture = true;     // or only headers
   bool may_end_field = false;  // it ends a slice, or something that may follow the last one
 };
 

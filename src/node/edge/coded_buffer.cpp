@@ -52,7 +52,8 @@ Buffer::Stored CodedBuffer::store(std::int64_t ticks, const wire::RtpPacket& pac
       frame.parts, [&](const Part& part) { return wrapped_lead(part.sequence, sequence) < 0; });
   if (place != frame.parts.end() && place->sequence == sequence) return Stored::repeated;
   if (facts->has_parameter_sets) note_sets(index, packet.payload);
-  if (packet.header.marker && facts->may_end_field && format_.codec == Codec::h264 && ++frame.ends > 1) marks_slices_ = true;
+  if (packet.header.marker && facts->may_end_field && format_.codec == Codec::h264 && ++frame.ends > 1)
+    marks_slices_ = true;
 
   // With room for the payloads' headers, and for padding.
   const std::size_t room = format_.max_frame_bytes() * 9 / 8 + 2 * kMaxRtpBytes;
@@ -69,11 +70,13 @@ Buffer::Stored CodedBuffer::store(std::int64_t ticks, const wire::RtpPacket& pac
 
 bool CodedBuffer::trails(std::int64_t index, std::uint16_t sequence) const {
   const Frame* frame = find(index);
-  return frame != nullptr && frame->ends > 0 && !frame->parts.empty() && frame->parts.back().marker && wrapped_lead(sequence, frame->parts.back().sequence) > 0;
+  return frame != nullptr && frame->ends > 0 && !frame->parts.empty() && frame->parts.back().marker &&
+         wrapped_lead(sequence, frame->parts.back().sequence) > 0;
 }
 
 void CodedBuffer::count_ends(const Frame& ended) {
-  frames_alike_ = std::exchange(usual_ends_, ended.ends) == ended.ends ? std::min(frames_alike_ + 1, kSureOfSlices) : 0;
+  frames_alike_ =
+      std::exchange(usual_ends_, ended.ends) == ended.ends ? std::min(frames_alike_ + 1, kSureOfSlices) : 0;
   if (frames_alike_ == kSureOfSlices && usual_ends_ == 1) marks_slices_ = false;
 }
 

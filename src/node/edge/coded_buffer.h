@@ -39,7 +39,7 @@ class CodedBuffer final : public Buffer {
     std::vector<Part> parts;                           // in the order of their sequence numbers
     std::vector<std::uint8_t> bytes;
     std::size_t overflow = 0;  // bytes that it had no room for
-    int ends = 0;  // markers on packets that could end it
+    int ends = 0;              // markers on packets that could end it
     Sets sets;                 // as its sender had left them by then
   };
 
@@ -58,7 +58,8 @@ class CodedBuffer final : public Buffer {
   std::optional<std::uint32_t> sender_;  // the SSRC that began the stream
   bool cleared_ = true;
 
-  // Of an H.264 sender that marks the end of each slice, so that a marker does not show a picture to be whole.
+  // Of an H.264 sender that marks the end of each slice, so that a marker does not show a picture to be
+  // whole.
   bool marks_slices_ = false;
   int usual_ends_ = 0;
   int frames_alike_ = 0;  // in a row, that had that many

@@ -15,7 +15,8 @@ struct Place {
   bool open = false;      // more of its frame may follow
   bool marker = false;
   double along = 0;  // the share of its picture that comes before it
-  bool may_trail = false;  // some senders put such a packet after a marker: a further slice, or parameter sets
+  bool may_trail =
+      false;  // some senders put such a packet after a marker: a further slice, or parameter sets
 };
 
 class Sequence {
@@ -41,7 +42,9 @@ class Sequence {
   bool is_next(std::uint16_t sequence) const { return newest_ && lead(sequence) == 1; }
 
   // Whether it comes straight after a marker, with the same timestamp.
-  bool trails(const Place& place) const { return is_next(place.sequence) && !newest_->open && place.ticks == newest_->ticks; }
+  bool trails(const Place& place) const {
+    return is_next(place.sequence) && !newest_->open && place.ticks == newest_->ticks;
+  }
 
   std::int64_t reached() const { return newest_ ? newest_->next : 0; }
 

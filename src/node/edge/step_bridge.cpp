@@ -53,9 +53,9 @@ struct Rows {
 Rows rows_of(const Format& format, Bytes payload) {
   if (format.compressed()) {  // its packets show only whether they may come first or last
     const auto facts = wire::operations_of(format).read_payload(payload);
-    return {!facts || (facts->begins_field && !facts->second_field) ? 0 : 0.5,
-            !facts || facts->may_end_field,
- facts && format.codec == Codec::h264 && (facts->has_picture ? !facts->begins_field : facts->has_parameter_sets)};
+    return {!facts || (facts->begins_field && !facts->second_field) ? 0 : 0.5, !facts || facts->may_end_field,
+            facts && format.codec == Codec::h264 &&
+                (facts->has_picture ? !facts->begins_field : facts->has_parameter_sets)};
   }
   const std::uint32_t field_rows = format.interlaced ? format.height / 2 : format.height;
   std::optional<Rows> rows;

@@ -50,7 +50,9 @@ std::vector<Finding> gateway_troubles(const StatusSnapshot& status, const Destin
       findings.push_back(
           {.hop = gateway.name,
            .cause = fmt::format("the gateway \"{}\" is live, but {}", gateway.name, report.reason()),
-           .remedy = report.reason().find("backup feed") != std::string::npos ? "check the encoder and the path of the other feed" : "give its host more CPUs, or use a smaller picture or bit rate"});
+           .remedy = report.reason().find("backup feed") != std::string::npos
+                         ? "check the encoder and the path of the other feed"
+                         : "give its host more CPUs, or use a smaller picture or bit rate"});
     if (live && !report.lost_for_good()) continue;
     std::string cause = fmt::format("the gateway \"{}\" ", gateway.name);
     cause += live ? "loses packets that SRT has too little time to repair"

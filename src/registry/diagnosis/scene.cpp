@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "plant/describe.h"
+#include "plant/offset_need.h"
 #include "plant/readiness.h"
 #include "plant/region.h"
 #include "plant/timing.h"
@@ -215,11 +216,14 @@ std::optional<Finding> Scene::worst_link(FlowId flow) const {
   if (way.jitter > 0ns) faults.push_back("jitters by " + describe_ms(way.jitter));
   if (faults.empty()) return std::nullopt;
   const std::string link = describe_link(plant_, worst->link);
-  return Finding{.hop = link,
-                 .cause = fmt::format("on the way from \"{}\", the link {} {}", name(worst->peer), link,
-                                      fmt::join(faults, " and ")),
-                 .remedy = way.rate > 0 ? "take routes off that link, and state its real capacity"
-                                        : "mend that link, or raise the destination's link_offset"};
+  Finding finding{.hop = link,
+                  .cause = fmt::format("on the way from \"{}\", the link {} {}", name(worst->peer), link, fmt::join(faults, " and ")),
+                  .remedy = "mend that link, or raise the destination's link_offset"};
+  const Nanos need = OffsetNeeds(plant_, paths_.measurements(), {}).of_route(destination_, {&flow, 1}).link_offset;
+  if (2 * need <= destination_.link_offset)
+    finding.remedy = "mend that link, and look for a host that stalls, since the link offset is ample";
+  if (way.rate > 0) finding.remedy = "take routes off that link, and state its real capacity";
+  return finding;
 }
 
 Finding Scene::clocks(FlowId flow, std::span<const FlowId> route, Mark mark) const {

@@ -7,8 +7,8 @@
 #include "plant/patterns.h"
 #include "plant/region.h"
 #include "registry/evidence/contents.h"
-#include "web/api/json_text.h"
 #include "web/api/gateways.h"
+#include "web/api/json_text.h"
 #include "web/api/link_rows.h"
 #include "web/api/offsets_json.h"
 #include "web/api/operations_json.h"
@@ -402,7 +402,8 @@ StatusView gateways_view(const Call& call, const Names& /*names*/) {
     for (const GatewayPlace& gateway : plant.gateways) {
       const pb::GatewayReport report = diagnosis::gateway_status(status, gateway);
       const Process& node = plant.processes[plant.process_ids.at(gateway.node)];
-      if (filter.keeps(gateway.name, node, diagnosis::kGatewayWords[report.status()])) write_gateway(json, gateway, report);
+      if (filter.keeps(gateway.name, node, diagnosis::kGatewayWords[report.status()]))
+        write_gateway(json, gateway, report);
     }
     return finish(json.close(']'), status);
   };
