@@ -15,7 +15,8 @@ constexpr std::size_t kSplicesInAFrame = 3, kMostSplicesWaiting = 32;
 // With even parity in bit 8, and its inverse in bit 9.
 std::uint32_t anc_word(std::uint8_t byte) { return byte | (std::popcount(byte) % 2 != 0 ? 0x100U : 0x200U); }
 
-void append_anc(std::vector<std::uint8_t>& payload, std::uint32_t line, std::uint16_t id, std::vector<std::uint8_t> bytes) {
+void append_anc(std::vector<std::uint8_t>& payload, std::uint32_t line, std::uint16_t id,
+                std::vector<std::uint8_t> bytes) {
   const auto count = static_cast<std::uint8_t>(bytes.size());
   bytes.insert(bytes.begin(), {static_cast<std::uint8_t>(id >> 8U), static_cast<std::uint8_t>(id), count});
   const std::size_t start = payload.size();
@@ -24,7 +25,8 @@ void append_anc(std::vector<std::uint8_t>& payload, std::uint32_t line, std::uin
   wire::put32(packet, line << 20U);
   std::uint32_t sum = 0;
   for (std::size_t at = 0; at <= bytes.size(); ++at) {
-    const std::uint32_t word = at < bytes.size() ? anc_word(bytes[at]) : (sum & 0x1FFU) | (~sum & 0x100U) << 1U;
+    const std::uint32_t word =
+        at < bytes.size() ? anc_word(bytes[at]) : (sum & 0x1FFU) | (~sum & 0x100U) << 1U;
     sum += word & 0x1FFU;
     const std::size_t bit = 32 + 10 * at;
     wire::put16(&packet[bit / 8], wire::get16(&packet[bit / 8]) | word << (6 - bit % 8));
@@ -64,7 +66,8 @@ void DataQueue::add(PlantTime time, const PictureData& data) {
 std::vector<DataQueue::Splice> DataQueue::take_splices() {
   const std::lock_guard lock(mutex_);
   std::vector<Splice> taken;
-  for (; !splices_.empty() && taken.size() < kSplicesInAFrame; splices_.pop_front()) taken.push_back(std::move(splices_.front()));
+  for (; !splices_.empty() && taken.size() < kSplicesInAFrame; splices_.pop_front())
+    taken.push_back(std::move(splices_.front()));
   return taken;
 }
 
@@ -76,17 +79,21 @@ std::vector<std::uint8_t> write_ancillary(const PictureData& data, FrameNumber f
     message.insert(message.begin(), kWholeSplice);
     append_anc(payload, ++line, kSplicesId, std::move(message));
   }
-  wire::write_anc_header(payload.data(), data.splices.size() + (data.captions.empty() ? 0 : 1), payload.size() - wire::kAncHeaderBytes);
+  wire::write_anc_header(payload.data(), data.splices.size() + (data.captions.empty() ? 0 : 1),
+                         payload.size() - wire::kAncHeaderBytes);
   return payload;
 }
 
 PictureData read_ancillary(Bytes payload) {
   PictureData data;
-  for (Bytes rest = wire::parse_anc(payload).value_or(wire::AncPayload{}).packets; !rest.empty(); rest = rest.subspan(wire::anc_packet_bytes(rest))) {
+  for (Bytes rest = wire::parse_anc(payload).value_or(wire::AncPayload{}).packets; !rest.empty();
+       rest = rest.subspan(wire::anc_packet_bytes(rest))) {
     const std::vector<std::uint8_t> bytes = bytes_of_anc(rest);
     if (bytes.size() <= 3) continue;
-    if (wire::get16(bytes.data()) == kCaptionsId) std::ranges::copy(read_cdp(Bytes(bytes).subspan(3)), std::back_inserter(data.captions));
-    if (wire::get16(bytes.data()) == kSplicesId && bytes[3] == kWholeSplice) data.splices.emplace_back(bytes.begin() + 4, bytes.end());
+    if (wire::get16(bytes.data()) == kCaptionsId)
+      std::ranges::copy(read_cdp(Bytes(bytes).subspan(3)), std::back_inserter(data.captions));
+    if (wire::get16(bytes.data()) == kSplicesId && bytes[3] == kWholeSplice)
+      data.splices.emplace_back(bytes.begin() + 4, bytes.end());
   }
   return data;
 }

@@ -31,7 +31,8 @@ class DataQueue {
   std::deque<Splice> splices_;
 };
 
-// Captions as SMPTE ST 334 says, and splices as ST 2010 does. Other packets are passed over, and so is a damaged one.
+// Captions as SMPTE ST 334 says, and splices as ST 2010 does. Other packets are passed over, and so is a
+// damaged one.
 std::vector<std::uint8_t> write_ancillary(const PictureData& data, FrameNumber frame, Rate rate);
 PictureData read_ancillary(Bytes payload);
 

@@ -67,8 +67,10 @@ Triplets CaptionQueue::take(FrameNumber frame, Rate rate) {
 std::vector<std::uint8_t> write_cdp(const Triplets& triplets, FrameNumber frame, Rate rate) {
   const auto byte = [](auto value) { return static_cast<std::uint8_t>(value); };
   constexpr std::uint8_t kActiveWithTriplets = 0x43;
-  std::vector<std::uint8_t> cdp{0x96, 0x69, byte(kCdpHeaderBytes + 2 + triplets.size() + 4), byte(caption_rate_code(rate) << 4U | 0xFU), kActiveWithTriplets};
-  cdp.insert(cdp.end(), {byte(frame.value >> 8), byte(frame.value), kCdpTriplets, byte(0xE0U | triplets.size() / 3)});
+  std::vector<std::uint8_t> cdp{0x96, 0x69, byte(kCdpHeaderBytes + 2 + triplets.size() + 4),
+                                byte(caption_rate_code(rate) << 4U | 0xFU), kActiveWithTriplets};
+  cdp.insert(cdp.end(),
+             {byte(frame.value >> 8), byte(frame.value), kCdpTriplets, byte(0xE0U | triplets.size() / 3)});
   std::ranges::copy(triplets, std::back_inserter(cdp));
   cdp.insert(cdp.end(), {kCdpFooter, byte(frame.value >> 8), byte(frame.value)});
   cdp.push_back(byte(-std::accumulate(cdp.begin(), cdp.end(), 0)));

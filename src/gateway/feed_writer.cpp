@@ -23,7 +23,8 @@ class FeedWriter final : public Sink {
         format_(levels.video.format),
         channels_(levels.channels()),
         first_track_(levels.has_video() ? 1 : 0),
-        has_data_(levels.data.has_value()), queue_(queue),
+        has_data_(levels.data.has_value()),
+        queue_(queue),
         counts_(counts) {}
 
   void put_picture(FrameNumber number, const Frame& picture) override {
@@ -36,7 +37,8 @@ class FeedWriter final : public Sink {
     session->splices.erase(session->splices.begin(), past);
     encode(
         *session->encoders[0], *picture, number.value - session->origin.value,
-        [&](AVPacket& packet) { write(*session, 0, packet); }, queue_.take_captions(number, format_.rate), is_splice);
+        [&](AVPacket& packet) { write(*session, 0, packet); }, queue_.take_captions(number, format_.rate),
+        is_splice);
     ++counts_.pictures;
   }
 
@@ -62,7 +64,7 @@ class FeedWriter final : public Sink {
     std::shared_ptr<AVIOContext> io;
     std::shared_ptr<AVFormatContext> muxer;
     std::int64_t next_picture = 0;
-    std::vector<HeldSound> sound;  // by track
+    std::vector<HeldSound> sound;   // by track
     std::set<FrameNumber> splices;  // to come, each of which must begin with a key frame
   };
 
@@ -70,7 +72,8 @@ class FeedWriter final : public Sink {
   void send_splice(Session& session, const DataQueue::Splice& splice) try {
     const Nanos since = splice.time - frame_start(session.origin, format_.rate) + 2 * kMuxDelay;
     const std::lock_guard lock(mutex_);
-    for (const auto& [section, pre_roll] : to_scte35(splice.message, av_rescale(since.count(), kVideoClockRate, kNanosPerSecond))) {
+    for (const auto& [section, pre_roll] :
+         to_scte35(splice.message, av_rescale(since.count(), kVideoClockRate, kNanosPerSecond))) {
       if (!link_.send(inserter_.packets_of(section))) ++counts_.overruns;
       session.splices.insert(frame_at(splice.time + pre_roll + frame_period(format_.rate) / 2, format_.rate));
     }

@@ -74,8 +74,7 @@ Gateway::Gateway(const GatewaySpec& spec) : name_(spec.name) {
 void Gateway::open_output(const GatewaySpec& spec, const GatewayLevels& out) {
   const SrtSpec srt = spec.srt.value_or(SrtSpec{});
   if (!spec.source) link_ = std::make_unique<SrtLink>(srt, false);
-  sink_ = link_ ? make_feed_writer(*link_, srt, out, data_, counts_)
-                : make_rtp_writer(out, data_, counts_);
+  sink_ = link_ ? make_feed_writer(*link_, srt, out, data_, counts_) : make_rtp_writer(out, data_, counts_);
   if (out.video.format.interlaced) sink_ = make_interlacer(std::move(sink_));
   if (!link_) return;
   auto steady = std::make_unique<SteadySink>(
@@ -102,12 +101,13 @@ void Gateway::open_input(const GatewayLevels& in, const GatewayLevels& out, AVPi
         std::bind_front(&Gateway::take_sound, this, to - out.audio.begin(), from.format, to->format));
   }
   if (in.data) {
-    start_receiving(std::move(data), in.data->edge.payload_type, counts_,
-                    [this](const wire::RtpPacket& packet) {
-                      const Rate rate = picture_.rate;
-      const FrameNumber frame = frame_of(unwrap(packet.header.timestamp, frame_ticks(frame_at(host_time(), rate), rate)), rate);
-      if (link_->connected()) data_.add(frame_start(frame, rate), read_ancillary(packet.payload));
-                    });
+    start_receiving(
+        std::move(data), in.data->edge.payload_type, counts_, [this](const wire::RtpPacket& packet) {
+          const Rate rate = picture_.rate;
+          const FrameNumber frame =
+              frame_of(unwrap(packet.header.timestamp, frame_ticks(frame_at(host_time(), rate), rate)), rate);
+          if (link_->connected()) data_.add(frame_start(frame, rate), read_ancillary(packet.payload));
+        });
   }
   if (video)
     start_receiving(std::move(video), in.video.edge.payload_type, counts_,
@@ -179,8 +179,11 @@ void Gateway::take_picture_packet(const Format& format, const wire::RtpPacket& p
   broken_ |= before.ssrc == last_.ssrc && wrapped_lead(last_.sequence, before.sequence) != 1;
   payloads_.emplace_back(packet.payload.begin(), packet.payload.end());
   if (!last_.marker || broken_ || format.interlaced != is_second_field) return;
-  const FrameNumber frame = frame_of(
-      unwrap(last_.timestamp, frame_ticks(frame_at(host_time(), format.rate), format.rate)), format.rate);
+  // A second field is as near to the next frame as to its own.
+  const std::uint32_t stamp =
+      last_.timestamp - (is_second_field ? frame_ticks(FrameNumber{1}, format.rate).value / 4 : 0);
+  const FrameNumber frame =
+      frame_of(unwrap(stamp, frame_ticks(frame_at(host_time(), format.rate), format.rate)), format.rate);
   queue_picture([this, frame, format, payloads = std::exchange(payloads_, {})] {
     reader_->read(payloads, first_sample(frame, format.rate).value, [&](const Frame& picture) {
       picture->interlaced_frame = picture->top_field_first =

@@ -44,7 +44,8 @@ void IncomingFeed::receive() {
   while (true) {
     link_.await_peer();
     read_feed(std::bind_front(&SrtLink::receive, &link_), source_,
-              {adder(&Synchroniser::add_picture), adder(&Synchroniser::add_sound), expect, add_data}, counts_);
+              {adder(&Synchroniser::add_picture), adder(&Synchroniser::add_sound), expect, add_data},
+              counts_);
   }
 }
 

@@ -13,7 +13,12 @@ extern "C" {
 namespace fabric::gateway {
 namespace {
 
-enum SpliceCommand : std::uint8_t { kSpliceNull = 0, kSpliceInsert = 5, kTimeSignal = 6, kBandwidthReservation = 7 };
+enum SpliceCommand : std::uint8_t {
+  kSpliceNull = 0,
+  kSpliceInsert = 5,
+  kTimeSignal = 6,
+  kBandwidthReservation = 7
+};
 enum SpliceOperation : std::uint16_t {
   kSpliceRequest = 0x101,
   kNullRequest = 0x102,
@@ -30,7 +35,7 @@ constexpr std::uint64_t kAnyTier = 0xFFF;
 constexpr std::int64_t kTickWrap = std::int64_t{1} << 33;
 constexpr std::int64_t kTicksInAMilli = kVideoClockRate / 1000;
 constexpr std::int64_t kTicksInATenth = kVideoClockRate / 10;
-constexpr std::size_t kLongestSpliceMessage = 254;  // that one ancillary packet holds
+constexpr std::size_t kLongestSpliceMessage = 254;             // that one ancillary packet holds
 constexpr std::uint64_t kSplicePid = 0x1F4, kMapPid = 0x1000;  // the second is libavformat's
 
 // Big-endian fields of whole bytes.
@@ -58,13 +63,16 @@ struct FieldWriter {
     return *this;
   }
   FieldWriter& sized(std::size_t count, Bytes more) { return number(count, more.size()).add(more); }
-  FieldWriter& ticks(std::uint64_t flags, std::int64_t value) { return number(5, flags << 32U | (value & (kTickWrap - 1))); }
+  FieldWriter& ticks(std::uint64_t flags, std::int64_t value) {
+    return number(5, flags << 32U | (value & (kTickWrap - 1)));
+  }
 
   // The table's id and the length go before it, and the CRC after.
   SpliceBytes as_section(std::uint8_t table, std::uint64_t flags) const {
     FieldWriter section;
     section.number(1, table).number(2, flags | (bytes.size() + 4)).add(bytes);
-    const std::uint32_t crc = av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX, section.bytes.data(), section.bytes.size());
+    const std::uint32_t crc =
+        av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX, section.bytes.data(), section.bytes.size());
     for (unsigned shift = 0; shift < 32; shift += 8) section.number(1, crc >> shift);
     return section.bytes;
   }
@@ -84,7 +92,8 @@ std::int64_t read_pre_roll(FieldReader& in, std::int64_t ticks) {
 SpliceBytes request_of_insert(FieldReader& in, std::int64_t ticks, std::int64_t& pre_roll) {
   const std::uint64_t event = in.number(4);
   FieldWriter out;
-  if ((in.number(1) & 0x80U) != 0) return out.number(1, kCancelSplice).number(4, event).number(8, 0).number(1, 0).bytes;
+  if ((in.number(1) & 0x80U) != 0)
+    return out.number(1, kCancelSplice).number(4, event).number(8, 0).number(1, 0).bytes;
   const std::uint64_t flags = in.number(1);
   if ((flags & 0x40U) == 0) throw std::runtime_error("a splice is of components, and not of the programme");
   if ((flags & 0x10U) == 0) pre_roll = read_pre_roll(in, ticks);
@@ -103,17 +112,20 @@ SpliceBytes insert_of_request(FieldReader& in, std::int64_t ticks, std::int64_t&
   if (type < kStartLater || type > kCancelSplice) throw std::runtime_error("a splice is of no known type");
   if (type == kCancelSplice) return out.bytes;
   const Bytes programme = in.take(2);
-  const auto given = static_cast<std::int64_t>(in.number(2)), tenths = static_cast<std::int64_t>(in.number(2));
+  const auto given = static_cast<std::int64_t>(in.number(2)),
+             tenths = static_cast<std::int64_t>(in.number(2));
   const Bytes avails = in.take(2);
   const bool returns = !in.rest.empty() && in.number(1) != 0;
   pre_roll = type == kStartLater || type == kEndLater ? given : 0;
-  out.number(1, (type <= kStartNow ? 0xCFU : 0x4FU) | (tenths != 0 ? 0x20U : 0U) | (pre_roll == 0 ? 0x10U : 0U));
+  out.number(1,
+             (type <= kStartNow ? 0xCFU : 0x4FU) | (tenths != 0 ? 0x20U : 0U) | (pre_roll == 0 ? 0x10U : 0U));
   if (pre_roll != 0) out.ticks(0xFE, ticks + pre_roll * kTicksInAMilli);
   if (tenths != 0) out.ticks(returns ? 0xFE : 0x7E, tenths * kTicksInATenth);
   return out.add(programme).add(avails).bytes;
 }
 
-// As automation sends it. Its duration's odd frames are left out, since they need the frame rate of its sender.
+// As automation sends it. Its duration's odd frames are left out, since they need the frame rate of its
+// sender.
 SpliceBytes segmentation_of_request(FieldReader& in) {
   FieldWriter out;
   out.number(4, kCuei).add(in.take(4));
@@ -165,7 +177,8 @@ Scte104 to_scte104(Bytes section, std::int64_t ticks, std::uint8_t number) {
   FieldReader in{section};
   in.take(3);
   const std::uint64_t version = in.number(1), adjustment = in.number(5);
-  if (version != 0 || adjustment >> 39U != 0) throw std::runtime_error("a splice message is encrypted, or of a later version");
+  if (version != 0 || adjustment >> 39U != 0)
+    throw std::runtime_error("a splice message is encrypted, or of a later version");
   ticks -= static_cast<std::int64_t>(adjustment % kTickWrap);
   const std::uint64_t tier = in.number(4) >> 12U & kAnyTier, type = in.number(1);
   if (type == kBandwidthReservation) return {};
@@ -186,12 +199,21 @@ Scte104 to_scte104(Bytes section, std::int64_t ticks, std::uint8_t number) {
   if (type == kSpliceNull && descriptors.empty()) return {};
   std::size_t count = 0;
   for (FieldReader each{descriptors}; !each.rest.empty(); ++count) each.take(each.number(2) & 0xFFU);
-  if (count > 0) operations.number(2, kDescriptorsRequest).number(2, 1 + descriptors.size()).number(1, count).add(descriptors);
+  if (count > 0)
+    operations.number(2, kDescriptorsRequest)
+        .number(2, 1 + descriptors.size())
+        .number(1, count)
+        .add(descriptors);
   if (tier != kAnyTier) operations.number(2, kTierRequest).number(2, 2).number(2, tier);
   constexpr std::size_t kHeadBytes = 12;
-  if (kHeadBytes + operations.bytes.size() > kLongestSpliceMessage) throw std::runtime_error("a splice message is too long");
+  if (kHeadBytes + operations.bytes.size() > kLongestSpliceMessage)
+    throw std::runtime_error("a splice message is too long");
   FieldWriter out;
-  out.number(2, 0xFFFF).number(2, kHeadBytes + operations.bytes.size()).number(2, 0).number(1, number).number(4, 0);
+  out.number(2, 0xFFFF)
+      .number(2, kHeadBytes + operations.bytes.size())
+      .number(2, 0)
+      .number(1, number)
+      .number(4, 0);
   return {out.number(1, 1 + (count > 0 ? 1 : 0) + (tier != kAnyTier ? 1 : 0)).add(operations.bytes).bytes};
 }
 
@@ -199,7 +221,8 @@ std::vector<Scte35> to_scte35(Bytes message, std::int64_t ticks) {
   FieldReader in{message};
   if (in.number(2) != 0xFFFF) return {};  // it only keeps a connection alive
   in.take(8);
-  if (in.number(1) != 0) throw std::runtime_error("a splice message is deferred to a time of day, or a contact");
+  if (in.number(1) != 0)
+    throw std::runtime_error("a splice message is deferred to a time of day, or a contact");
   std::vector<SpliceDraft> drafts;
   for (std::uint64_t left = in.number(1); left > 0; --left) {
     const std::uint64_t operation = in.number(2);
@@ -245,7 +268,9 @@ void SpliceInserter::list_in(MutableBytes packets) const {
 SpliceBytes SpliceInserter::packets_of(Bytes section) {
   FieldWriter out;
   for (bool first = true; !section.empty(); first = false) {
-    out.number(1, kTsSync).number(2, (first ? 0x4000U : 0U) | kSplicePid).number(1, 0x10U | continuity_++ % 16U);
+    out.number(1, kTsSync)
+        .number(2, (first ? 0x4000U : 0U) | kSplicePid)
+        .number(1, 0x10U | continuity_++ % 16U);
     if (first) out.number(1, 0);
     const std::size_t room = kTsBytes - out.bytes.size() % kTsBytes, size = std::min(room, section.size());
     out.add(std::exchange(section, section.subspan(size)).first(size)).add(SpliceBytes(room - size, 0xFF));

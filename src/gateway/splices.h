@@ -1,5 +1,5 @@
-// Splice messages, which say where breaks begin and end. A feed has them as SCTE 35 sections, timed by its own
-// clock. The plant has them as SCTE 104 messages, timed from the frame that carries them. It does no I/O.
+// Splice messages, which say where breaks begin and end. A feed has them as SCTE 35 sections, timed by its
+// own clock. The plant has them as SCTE 104 messages, timed from the frame that carries them. It does no I/O.
 #pragma once
 
 #include <optional>

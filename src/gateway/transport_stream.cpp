@@ -221,7 +221,8 @@ class FeedReader {
 
   void take_picture(int /*pid*/, AVFrame& picture) {
     PictureData data{std::exchange(captions_, {}), splices_due()};
-    if (handlers_.data && (!data.captions.empty() || !data.splices.empty())) handlers_.data(static_cast<double>(picture.pts), std::move(data));
+    if (handlers_.data && (!data.captions.empty() || !data.splices.empty()))
+      handlers_.data(static_cast<double>(picture.pts), std::move(data));
     scaler_.convert(
         picture, [&](const Frame& scaled) { handlers_.picture(static_cast<double>(scaled->pts), scaled); });
   }

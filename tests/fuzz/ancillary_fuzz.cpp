@@ -11,7 +11,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   queue.add(read_cdp(input));
   PictureData sent{queue.take({1}, {25, 1})};
   try {
-    if (SpliceBytes message = to_scte104(input, 0, 1).message; !message.empty()) sent.splices.push_back(message);
+    if (SpliceBytes message = to_scte104(input, 0, 1).message; !message.empty())
+      sent.splices.push_back(message);
   } catch (const std::runtime_error&) {
     sent.splices.clear();
   }

@@ -29,6 +29,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     }
   };
   gateway::Counts counts;
-  gateway::read_feed(receive, levels, {picture, sound, claims, [](double, const gateway::PictureData&) {}}, counts);
+  gateway::read_feed(receive, levels, {picture, sound, claims, [](double, const gateway::PictureData&) {}},
+                     counts);
   return 0;
 }

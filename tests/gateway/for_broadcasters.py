@@ -87,12 +87,12 @@ class ForBroadcasters(WithGateways):
 
     def test_fields_captions_and_splices_reach_two_callers_in_ten_bits(self) -> None:
         # Each field is a little brighter than the one before, and 50 of them make a cycle.
-        ramp = "color=s=128x72:r=50,geq=lum='20+4*mod(N,50)':cb=128:cr=128,interlace=lowpass=0"
-        made = self.output_of(f'ffmpeg -f lavfi -i "{ramp}" -t 90 -c:v libx264 -flags +ildct -top 1 -qp 4 '
+        ramp = "color=s=128x72:r=50,geq=lum='20+4*mod(N,50)+15*sin(X*X)':cb=128:cr=128,interlace=lowpass=0"
+        made = self.output_of(f'ffmpeg -f lavfi -i "{ramp}" -t 70 -c:v libx264 -flags +ildct -top 1 -qp 4 '
                               "-g 25 -bf 0 -threads 1 -f h264 -")
         (self.dir / "in.h264").write_bytes(with_captions(made))
         self.await_status("match-in", reason="nobody has called")
-        feed = self.output_of("ffmpeg -framerate 25 -i in.h264 -c copy -bsf:v setts=ts=N/25/TB -muxrate 800k "
+        feed = self.output_of("ffmpeg -framerate 25 -i in.h264 -c copy -bsf:v setts=ts=N*3600 -muxrate 800k "
                               "-muxdelay 0.1 -f mpegts -")
         (self.dir / "in.ts").write_bytes(with_splices(feed, first_ticks=18_000))
         self.ffmpeg(f"-re -f u8 -ar 100000 -i in.ts -f u8 srt://127.0.0.1:{self.ports[6]}")
@@ -115,16 +115,17 @@ class ForBroadcasters(WithGateways):
 
         def spliced() -> list[int]:
             """How bright the first field is, of each key frame at which a splice is timed."""
-            told = re.findall(b"\x47\x41\xf4.\0\xfc.{12}\5\0\0\0\x2a\x7f\xcf.(....)",
+            told = re.findall(rb"\x47\x41\xf4.\0\xfc.{12}\x05\0\0\0\x2a\x7f\xcf.(....)",
                               (self.dir / "a.ts").read_bytes(), re.DOTALL)
             shown = subprocess.run(shlex.split("ffmpeg -copyts -i a.ts -vf field,format=yuv420p,showinfo "
                                                "-an -f null -"), cwd=self.dir, capture_output=True).stderr
             keys = dict(re.findall(rb"pts: *(\d+) .*iskey:1.*mean:\[(\d+)", shown))
-            return [int(keys[ticks]) for each in told if (ticks := b"%d" % int.from_bytes(each, "big")) in keys]
+            times = [b"%d" % int.from_bytes(each, "big") for each in told]
+            return [int(keys[ticks]) for ticks in times if ticks in keys]
 
         self.assertIn(b"scte_35", self.output_of("ffprobe -show_streams a.ts"))
         wait_until(lambda: len(spliced()) >= 3, "splices fall on key frames")
-        self.assertLessEqual(abs(statistics.median(spliced()) - (20 + 8 * 12)), 12, spliced())
+        self.assertAlmostEqual(statistics.median(spliced()), 117, delta=4)  # that picture, or a field later
 
     def test_commentary_has_a_backup_and_goes_out_alone(self) -> None:
         def send(port: int, hertz: int) -> "subprocess.Popen[bytes]":

@@ -85,7 +85,8 @@ struct AsRunCommand {
       for (const boost::json::value& line : lines.as_array()) {
         if (line.at("result") == "more" && is_export && !since.empty()) {
           before = text_of(line, "time");
-        } else if (line.at("action") == "log" ? warnings.insert(text_of(line, "reason")).second : !is_yet_to_come(line)) {
+        } else if (line.at("action") == "log" ? warnings.insert(text_of(line, "reason")).second
+                                              : !is_yet_to_come(line)) {
           use(line);
         }
       }

@@ -217,9 +217,11 @@ std::optional<Finding> Scene::worst_link(FlowId flow) const {
   if (faults.empty()) return std::nullopt;
   const std::string link = describe_link(plant_, worst->link);
   Finding finding{.hop = link,
-                  .cause = fmt::format("on the way from \"{}\", the link {} {}", name(worst->peer), link, fmt::join(faults, " and ")),
+                  .cause = fmt::format("on the way from \"{}\", the link {} {}", name(worst->peer), link,
+                                       fmt::join(faults, " and ")),
                   .remedy = "mend that link, or raise the destination's link_offset"};
-  const Nanos need = OffsetNeeds(plant_, paths_.measurements(), {}).of_route(destination_, {&flow, 1}).link_offset;
+  const Nanos need =
+      OffsetNeeds(plant_, paths_.measurements(), {}).of_route(destination_, {&flow, 1}).link_offset;
   if (2 * need <= destination_.link_offset)
     finding.remedy = "mend that link, and look for a host that stalls, since the link offset is ample";
   if (way.rate > 0) finding.remedy = "take routes off that link, and state its real capacity";
