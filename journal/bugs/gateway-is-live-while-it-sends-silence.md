@@ -16,7 +16,7 @@ The rule looks at samples, not at causes, so a cause that nobody foresaw is mark
 - A frame that is left out skips its RTP sequence numbers. Without that the node took the gap for a step of the timestamps: losing 40 ms of packets marked 5 or 6 frames, and now marks 2.
 - libavformat keeps a PID's first codec, so `Tables` reads the PMTs beside it, and the demultiplexer begins again when a PID's codec changes. The PMT's version is no guide, since a restarted ffmpeg keeps it.
 - Slice threads for every feed would cure slow pictures, but leave a picture of one slice to one core. Only a feed that states 10 pictures a second or fewer gets them. One that is slow and does not say so is marked, and named.
-- Private data that states a language and nothing else counts as a track, since ffmpeg lists PCM and FLAC so. With no language it cannot be told from data, and counting it would mark ordinary feeds. That case is open.
+- Private data that states a language and nothing else counts as a track, since ffmpeg lists PCM and FLAC so. With no language it counts [only if a track follows](../gateways.md#feeds-as-broadcasters-send-them).
 
 **Cost.** One track that fails mutes the others of its level. A gateway that converts or sends out still passes on its destination's marked sound as silence, since plain RTP has no marks.
 
