@@ -52,7 +52,7 @@ class Bookings(WithPlant):
         answer = json.loads(self.expect(0, "take", "mon3", "cam2", "--at", "tomorrow 09:30:05", "--json"))
         self.assertEqual(answer["timecode"], "09:30:05:00")
         self.expect(0, "cancel", answer["id"])
-        later = ["--until", "2199-01-01", "--json"]
+        later = ["--until", "2090-01-01", "--json"]
         wait_until(lambda: answer["id"] in self.expect(0, "as-run", "--since", "60s", *later), "it is logged")
         self.assertNotIn(answer["id"], self.expect(0, "as-run", "--since", "60s", "--json"))
 
