@@ -22,7 +22,7 @@ defaults.destination = { node = "room", video = "v", link_offset = "200ms" }
 registry = [{ name = "reg{1..3}" }]
 router = [{ name = "{venue,hub}" }]
 node = [{ name = "{truck,room}" }]
-link = [{ a = "venue", b = "truck" }, { a = "venue", b = "hub", capacity = "14Mbit/s" },
+link = [{ a = "venue", b = "truck" }, { a = "venue", b = "hub", capacity = "27Mbit/s" },
         { a = "hub", b = "{room,reg1,reg2,reg3}" }]
 source = [{ name = "cam{1..20}" }]
 destination = [{ name = "mon{1..20}" }, { name = "pgm", route = "cam19" }]
