@@ -27,6 +27,20 @@ Only the third was built.
 - **Two ways to count unbooked load.** A take reads the flows' trees, and only on booked links that could be full. The list and the metrics walk every route, which is exact, and names the destinations.
   The quick count errs in two ways: it may warn a salvo whose routes free room only together, and it misses a forced route whose path is down. The list shows the truth in both.
 
+## Figures
+
+`bench/booking_times.py`, once, in a build at `-O1` on a busy machine. Every booking has ten routes on one nearly full link, which the takes cross. Each figure is the median, and the worst of 40 (of 5 for the command), in ms.
+
+| Bookings | Take | Book | List a day | `/metrics` | `fabric bookings` |
+|---|---|---|---|---|---|
+| none | 4.7; 16.5 | | | | |
+| 1 | 4.4; 9.7 | 3.2; 7.8 | 1.3; 4.4 | 1.7; 4.7 | 18; 20 |
+| 1,000 | 8.4; 25 | 18; 31 | 71; 90 | 75; 89 | 215; 222 |
+
+With 1,000, a take was 12.5 and 36 ms before the quick test counted the flows that it frees. One that is warned or refused still sweeps every booking on the link.
+The list and the metrics work out every booking's paths afresh, so with many they are written on the background thread.
+On a full link with a link offset of 200 ms, one booking followed another 400 ms late, in simulation.
+
 ## Not done
 
 - A scheduled take still holds its room from when it is accepted.

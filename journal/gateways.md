@@ -42,7 +42,7 @@ The end-to-end test of splices found that a second field's timestamp rounded to 
 
 ### What is left
 
-- No real broadcast encoder or decoder has been tried. ffmpeg judged the pictures and captions.
+- No real broadcast encoder or decoder has been tried. ffmpeg judged the pictures and captions. The SCTE 35 and 104 messages were tested against bytes that a model wrote, and no other decoder has read them.
 - SMPTE 302M going out, captions in HEVC going out, teletext, DVB subtitles and timecode.
 - A vertical filter for progressive pictures that are sent interlaced, and interlaced H.264 in the plant.
 - A feed's own pairing of fields is not kept into an interlaced source, so half of the time each frame has one field of two of its frames. Motion is right either way.

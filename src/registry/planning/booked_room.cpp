@@ -74,12 +74,13 @@ std::string check_booked_room(Context& context, const SalvoRequest& request, con
   std::map<PlantTime, std::string> later;
   for (const auto& [way, added] : unbooked_part(load, route, now)) {
     const FlowTrees& trees = context.reservations.admission().trees();
-    std::int64_t most = trees.load(way) + load.most_on(way);
-    for (const BookedLoad::Stream& stream : added) most += load.rate_of(stream);
-    if (most <= load.room_on(way)) continue;
     // A cue holds the room of its old flows and its new from the moment that it is accepted.
     const BookedLoad::Streams freed =
         request.frame ? BookedLoad::Streams() : freed_by(context, load, trees, route)[way];
+    std::int64_t most = trees.load(way) + load.most_on(way);
+    for (const BookedLoad::Stream& stream : added) most += load.rate_of(stream);
+    for (const BookedLoad::Stream& stream : freed) most -= load.rate_of(stream);
+    if (most <= load.room_on(way)) continue;
     const auto note = [&, &added = added](const BookedLoad::Shortage& shortage) {
       bool needs_room = false;
       bool is_first = false;  // to bring one of those streams over the link

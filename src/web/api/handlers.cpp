@@ -119,12 +119,21 @@ class Replica : public std::enable_shared_from_this<Replica> {
     });
   }
 
+  // Surveying many bookings takes tens of milliseconds, which the thread that serves takes cannot spare.
   void metrics(const Call&, web::Reply reply) {
-    with_status([&process = process_, reply = std::move(reply)](LocalTime now, Snapshot status) {
-      reply([&plant = process.plant, self = process.self, counts = gather_counts(process, now),
-             status = std::move(status)] { return write_metrics(plant, self, counts, status.get()); });
+    with_status([self = shared_from_this(), reply = std::move(reply)](LocalTime now, Snapshot status) {
+      constexpr std::size_t kFewRoutes = 100;
+      std::size_t routes = 0;
+      for (const auto& [name, booking] : *status->contents().bookings) routes += booking->routes().size();
+      auto write = [self, counts = gather_counts(self->process_, now), status = std::move(status)] {
+        return write_metrics(self->process_.plant, self->process_.self, counts, status.get());
+      };
+      if (routes <= kFewRoutes) return reply(std::move(write));
+      self->in_background([reply, write = std::move(write)] { reply(web::Ready{write()}); });
     });
   }
+
+  Background::Post in_background;
 
   void ready(const Call&, web::Reply reply) {
     with_status([&process = process_, reply = std::move(reply)](LocalTime now, const Snapshot& status) {
@@ -199,6 +208,7 @@ Router replica_routes(const ProcessView& process, Registry& registry,
                     process.threads ? process.in_background.value_or(worker->poster()) : Background::Post{},
                     process.sender_on_air,
                     service};
+  replica->in_background = front.in_background;
   for (const auto add_routes :
        {add_lock_routes, add_saved_routes, add_history_routes, add_as_run_route, add_why_route,
         add_events_route, add_drain_routes, add_user_routes, add_booking_routes})
