@@ -66,7 +66,9 @@ with blue then given another address, and with red back. The output lost no fram
 ## Lines that drop full-size packets
 
 Clocks and hellos are small, so such a line was `up` and its node `alive` with no picture crossing. Padding every hello would take the line down altogether, and with it the only way to send the venue a lower `mtu`.
-So a padded probe goes ahead of the hellos, five times a second. After 16 hellos in a row whose probes were lost, the link is down for media, and control crosses it in packets of 576 bytes. Only dialled links are probed.
+So a padded probe goes ahead of the hellos, five times a second. After 16 hellos in a row whose probes were lost, the link is down for media, and control crosses it in packets of 576 bytes. A line that is coming up gets no such grace: with it, the venue was `alive` for 0.7 s. Only dialled links are probed.
+
+On namespaces that dropped everything over 1,400 bytes, a lower `mtu` was applied on air to each link in turn, and the picture then played. To try that, set `gso_max_segs 1` on the veths, or the filter sees whole batches.
 
 ## A rebuilt plant
 

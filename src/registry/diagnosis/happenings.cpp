@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "plant/describe.h"
+#include "plant/fallbacks.h"
 #include "registry/diagnosis/inputs.h"
 #include "registry/diagnosis/scene.h"
 #include "registry/diagnosis/timing.h"
@@ -26,9 +27,16 @@ struct Teller {
     switch (topic) {
       case Topic::mark:
         if (event.seen->mark != Mark::none) return marked(*event.seen);
+        if (event.seen->standin.rank != 0)
+          return fmt::format(
+              "it played the fallback \"{}\"",
+              fallback_name(plant, {event.seen->standin.flows.data(), event.seen->standin.flows.size()}));
+        if (event.was->standin.rank != 0) return "it was back on its route";
         return event.was->mark == Mark::none ? "" : "the output was clean again";
       case Topic::blemish:
         if (event.seen->mark == Mark::none) return fmt::format("{} frames had been skipped", event.after);
+        if (event.seen->standin.rank != 0)
+          return fmt::format("{} frames had been of a fallback", event.after);
         return fmt::format("{} in {} frames of the {} before", marked(*event.seen), event.after,
                            describe_ms(Nanos{epoch_ns(event.time) - event.before}));
       case Topic::plane:
