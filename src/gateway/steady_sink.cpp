@@ -1,6 +1,7 @@
 #include "gateway/steady_sink.h"
 
 #include <cstring>
+#include <utility>
 
 #include "gateway/times.h"
 

@@ -118,7 +118,7 @@ RouteChoice Changeover::choose(const Crosspoint& crosspoint, RouteChoice routed,
   for (Rank rank = 0; rank < on; ++rank) {
     if (health_[rank].here && health_[rank].well_since) return take(rank);
   }
-  for (Rank rank = on + 1; rank <= fallbacks_.size(); ++rank) {
+  for (std::size_t rank = on + 1; rank <= fallbacks_.size(); ++rank) {
     if (look(rank)) return take(rank);
   }
   if (look(on)) return take(on);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <cmath>
+#include <utility>
 
 namespace fabric {
 namespace {
