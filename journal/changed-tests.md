@@ -1233,5 +1233,6 @@ Not yet read by another.
 |---|---|
 | `launch.venue`, the capture | It failed once, with the commentary's words in it. Its socket heard every interface until it was bound, and the gallery sends those words on loopback. Alone, beside 10,000 packets a second on loopback, 40 of 200 such sockets held one. Opened with no protocol, none of 200 did. It still takes every frame on the cable. |
 | `cli.Users`, a refused take's id | The known issue is an ordinary test. |
+| judge: `no_fallback` after a restart | Three seeds failed it wrongly. It now allows a node that restarts the documented second and link offset, whether or not it wrote a frame without routes. Before, a route that had never played was excused for good. |
 | judge: fallbacks | Only a destination that names them may play one. Such a frame counts as lost, and is excused only within the wait to return after its route's own excuse. Where timing is not promised, a lasting mute of that kind is longer by that wait. A refusal for capacity may count their flows. |
 | `Arming.ANearCueDoesNotWait...` and `LaterTakesKeepTheirOrder...` | They required a later take to wait for the armed salvo. They now require it to cut first, and the salvo's route to be `replaced` and not undo it. |

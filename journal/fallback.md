@@ -37,7 +37,14 @@ Its reservations are kept apart from the takes', since admission counts on a tak
 ## What the judge asks
 
 `needless_fallback`, `no_fallback`, `flapped` and `false_fallback`, with an excuse for each frame from every source before the one that plays. Four planted bugs show that it bites.
-Of the first 360 seeds with the feature in the draw, one failed (2100000001146, `not_healed`). It fails alike with its fallbacks taken out: two-clock sound stays muted after a venue's second power cut.
+Six of the first 660 seeds with the feature in the draw failed:
+
+| Seeds, after 210000000 | Cause |
+|---|---|
+| 2152 | A take that missed its frame left the route unchanged, which passed for a take of the same source and ended the wait. Fixed. |
+| 2088, 2138, 2252 | The judge missed a restart whose first frame had routes, and so the second that a route is then given to come. It now allows that second, and no longer excuses a route that has never played. |
+| 1146, 2289 | Two-clock sound stays muted for good. Both fail alike with their fallbacks taken out. Not traced; the first is a known issue. |
+
 The judge cannot follow an edition that changes a destination's fallbacks.
 
 ## Content
@@ -45,7 +52,13 @@ The judge cannot follow an edition that changes a destination's fallbacks.
 It is measured at the source's node, since Larkspur has four times as many destinations as sources, and a source that nobody watches must raise its alarm too.
 The test signal is left out: its content is known. So Larkspur makes no watch, and pays one branch for each run of sound and each frame.
 
-FIGURES
+| Measured on a shared Zen 5 | |
+|---|---|
+| `content_bench` at -O2, CPU time for a second of 1080p50 10-bit; of 16 channels of L24 (three runs) | 0.41 to 0.42 ms; 0.82 to 0.88 ms |
+| Simulated `match-day`, 1 s at -O1, before and after: one pair, with a load average near 70 | 68.3 and 71.7 s of CPU |
+| A profile of 10 s of the second: the changeover and the watch; the three functions that have their hooks, whole | no sample; 0.5% |
+
+The pair differs by ten times what the profile allows, so it is most likely the machine's noise. It was not repeated on a calm one.
 
 A whole picture's hash would find only an exact freeze, and misses one that is coded again upstream. Points with a leeway find both, but take a still graphic for a freeze, as any probe does.
 Alarms take no fallback, since black and silence are often meant. They are not in the as-run log, and another region's destinations do not show them.
