@@ -4,6 +4,8 @@ extern "C" {
 #include <libavutil/imgutils.h>
 }
 
+#include <utility>
+
 #include "gateway/times.h"
 
 namespace fabric::gateway {
