@@ -45,7 +45,7 @@ Six of the first 660 seeds with the feature in the draw failed:
 | 2088, 2138, 2252 | The judge missed a restart whose first frame had routes, and so the second that a route is then given to come. It now allows that second, and no longer excuses a route that has never played. |
 | 1146, 2289 | Two-clock sound stays muted for good. Both fail alike with their fallbacks taken out. Not traced; the first is a known issue. |
 
-The judge cannot follow an edition that changes a destination's fallbacks.
+Of 300 more after those fixes, one failed: 3288, a take refused for a lock that a recovery had lost, which is a known kind. The judge cannot follow an edition that changes a destination's fallbacks.
 
 ## Content
 
