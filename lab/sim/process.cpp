@@ -59,22 +59,41 @@ void SimulatedProcess::boot() {
   schedule();
 }
 
+// A power cut loses whatever has not been synced.
+static JournalDisk journal_on(std::string& file) {
+  const auto cached = std::make_shared<std::string>();
+  return {.bytes = file,
+          .aside =
+              [](const auto& work, const auto& done) {
+                work();
+                done();
+              },
+          .replace =
+              [&file, cached](std::string_view bytes, std::size_t /*room*/) {
+                file = bytes;
+                cached->clear();
+                return true;
+              },
+          .write =
+              [&file, cached](std::size_t /*offset*/, std::string_view bytes, bool sync) {
+                cached->append(bytes);
+                if (sync) file += std::exchange(*cached, {});
+                return true;
+              },
+          .time = [now = Nanos{0}]() mutable { return now += timing::kDiskSync; }};
+}
+
 RunningRole SimulatedProcess::start_role(const Plant& plant, LocalTime now) {
   std::string& file = world_.round_trips(self_);
   const auto write = [&file](std::string text, const clock::RoundTripDisk::Done& done) {
     file = std::move(text);
     done("");
   };
-  std::string& aired = world_.aired(self_);
-  const auto note = [&aired](const std::string& bytes, bool sync, const AiredDisk::Done& done) {
-    if (sync) aired.replace(0, bytes.size(), bytes);  // a power cut may lose any other
-    done(true);
-  };
   const RoleOptions options{.storage = &world_.disk(self_),
                             .test_signal = true,
                             .hooks = world_.hooks_of(self_),
                             .round_trips = {file, write},
-                            .aired = {aired, note},
+                            .journal = journal_on(world_.aired(self_)),
                             .other_regions = world_.federation != nullptr
                                                  ? world_.federation->transport_of(world_, life_)
                                                  : regions::Transport()};

@@ -23,6 +23,7 @@ Take decode(const pb::Take& take) {
           .closing = take.closing(),
           .aired = take.aired(),
           .yields = take.yields(),
+          .press = take.press(),
           .late = take.late(),
           .notice = static_cast<std::uint16_t>(take.notice()),
           .awaited = take.awaited() & kAllLevels,
@@ -294,6 +295,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_closing(take.closing);
   out.set_aired(take.aired);
   out.set_yields(take.yields);
+  out.set_press(take.press);
   out.set_route(take.route);
   out.set_notice(take.notice);
   out.set_awaited(take.awaited);

@@ -72,14 +72,6 @@ void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   if (is_back) report_by(steady);
 }
 
-std::uint64_t Contacts::held_by_most() const {
-  std::vector<std::uint64_t> held;
-  held.reserve(replicas_.size());
-  for (const Replica& replica : replicas_) held.push_back(replica.report_number);
-  std::ranges::sort(held, std::greater());
-  return held.empty() ? 0 : held[held.size() / 2];
-}
-
 bool Contacts::is_unanswering(const Replica& replica) const {
   return replica.awaited_since > replica.heard && clock_.now() - replica.awaited_since > timing::kLease;
 }

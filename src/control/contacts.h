@@ -86,8 +86,6 @@ class Contacts {
   // For a report. `oldest` is when its oldest unanswered request came.
   Nanos open_for(const Io& io, std::optional<SteadyTime> oldest) const;
 
-  std::uint64_t held_by_most() const;  // the latest report that a majority of the replicas have taken in
-
   const std::shared_ptr<KnownUsers>& users() const { return users_; }
 
   const SteadyClock& clock() const { return clock_; }

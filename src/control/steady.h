@@ -20,6 +20,7 @@ class SteadyClock {
       : run_(ticket.run()), last_(now), time_(Nanos{ticket.time()}) {}
 
   SteadyTime at(LocalTime now) const { return time_ + std::max(now - last_, 0ns); }
+  std::uint64_t run() const { return run_; }
   SteadyTime now() const { return time_; }
   Nanos uptime() const { return time_ - kStart; }
   LocalTime local(SteadyTime time) const { return last_ + (time - time_); }

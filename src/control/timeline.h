@@ -44,6 +44,8 @@ struct Take {
   bool closing = false;  // a node that starts after `frame` must not start on it; no push is sent for this
   bool aired = false;    // by its node's word, so one that starts does so on it; nor for this
   bool yields = false;   // to a lock that it passed: it sets nothing, unless that goes before its frame
+  bool press = false;    // a panel's, which can be told nothing later, so it lapses if it keeps missing
+  bool unaired = false;  // only at a node that starts: its last run held it, and did not air it
   bool late = false;     // only in a push: the replica learned of `frame` too late to vouch for it
 
   std::uint16_t notice = 0;  // if set, its flows are joined no more than this many frames before `place`

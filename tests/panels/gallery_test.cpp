@@ -183,18 +183,19 @@ TEST_F(Gallery, KnownIssueAVideohubTableCanBeSentBack) {
 }
 
 // A panel cannot be told `unknown`. It is sent the route as it stands, as for a refusal.
-TEST_F(Gallery, KnownIssueAPressThatLostItsQuorumDoesNotAirLater) {
-  const test::KnownIssue issue("it aired 20 s late");
+TEST_F(Gallery, APressThatLostItsQuorumDoesNotAirLater) {
   const ProcessId leading = leader();
   for (const ProcessId replica : plant.replicas) {
     if (replica != leading) sim.process(replica)->stall_until(sim.now() + 20s);
   }
-  const Answer answer = submit(leading, {.id = "panel-1", .routes = {route("mon2", "cam2")}});
+  const Answer answer =
+      submit(leading, {.id = "panel-1", .routes = {route("mon2", "cam2")}, .caller = {.panel = 1}});
   ASSERT_EQ(answer->outcome, Outcome::unknown);
   run(17s);
   ASSERT_EQ(playing("mon2"), "cam1 cam1");
   run(5s);
   EXPECT_EQ(playing("mon2"), "cam1 cam1") << "it aired 20 s late";
+  EXPECT_THAT(lookup("panel-1")->routes.at(0).reason, HasSubstr("could not cut within 5 s"));
 }
 
 TEST_F(Gallery, ADisplayFollowsItsSourceAndGoesDarkWithItsNode) {

@@ -14,7 +14,6 @@
 #include <future>
 
 #include "app/launch/access.h"
-#include "app/launch/aired_file.h"
 #include "app/launch/disks.h"
 #include "app/launch/doorman.h"
 #include "app/launch/edition.h"
@@ -22,6 +21,7 @@
 #include "app/launch/fault_endpoint.h"
 #include "app/launch/gateway_watch.h"
 #include "app/launch/hosts_api.h"
+#include "app/launch/journal_disk.h"
 #include "app/launch/last_run.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
@@ -277,8 +277,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
        .hooks = hooks,
        .staged_file = staged_file(options.plant.dir, options.name),
        .round_trips = round_trip_disk(options.plant.dir, options.name, loop),
-       .aired = aired_disk(options.plant.dir / "aired" / options.name,
-                           node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop),
+       .journal = journal_disk(options.plant.dir, options.name, loop),
        .add_routes = disk ? hosts_api({options.plant.dir, options.name}, link_key) : nullptr,
        .other_regions = region_transport(plant, options.plant.base_port, credentials, worker.context())});
   running = &role;

@@ -119,12 +119,14 @@ void NodeRole::fall_silent() {
 void NodeRole::rehearse() {
   joins().set_rehearsing(true);
   playout_.rehearse();
+  agent_.set_on_air(false);
   edges_.halt_threads(true);
 }
 
 void NodeRole::take_over() {
   joins().set_rehearsing(false);
   playout_.reopen_rings(*plant_, self_);
+  agent_.set_on_air(true);
   edges_.halt_threads(false);
 }
 

@@ -101,7 +101,7 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
                               std::bind_front(&Station::take_edition, &node),
                               std::bind_front(&Agent::leave, &node.agent())});
   role.users = node.agent().contacts().users();
-  node.agent().keep_aired_in(options.aired);
+  node.agent().open_journal(options.journal);
   node.agent().on_edition = std::bind_front(&Editions::offer, role.editions.get());
   role.web = per_edition(
       *role.editions, options.web_context, [self, &io, &node, hooks = options.hooks](const Plant& edition) {

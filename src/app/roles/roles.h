@@ -7,7 +7,7 @@
 #include "base/io/web.h"
 #include "clock/round_trip_file.h"
 #include "control/users.h"
-#include "node/agent/aired_disk.h"
+#include "node/agent/journal_disk.h"
 #include "registry/as_run/storage.h"
 #include "web/editions/editions.h"
 #include "web/http/client.h"
@@ -42,7 +42,7 @@ struct RoleOptions {
   editions::Hooks hooks;
   nmos_node::StagedFile staged_file;
   clock::RoundTripDisk round_trips;
-  AiredDisk aired;                                                  // of a node
+  JournalDisk journal;                                              // of a node
   std::function<void(api::Router&, const Plant&)> add_routes = {};  // to a replica's API, for each edition
   regions::Transport other_regions = {};                            // of a replica, in a plant with regions
 };

@@ -1,1 +1,2 @@
-fabric_library(agent fabric_control)
+find_package(ZLIB REQUIRED)
+fabric_library(agent fabric_control ZLIB::ZLIB)

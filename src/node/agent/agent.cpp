@@ -217,6 +217,8 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   if (grant.lease() && grant.leaders_date() && clock_.locked() &&
       contacts_.is_of_one_date(now, grant, clock_.plant_time(now)))
     dated_ = clock_.founded();
+  blemishes_.on_grant(from, grant);
+  if (grant.lacks_journaled()) resume_from_journal(now);
   if (grant.lease()) nothing_stored_ = grant.nothing_stored();
   Together together;
   for (const auto& each : grant.lent_together())
@@ -250,7 +252,7 @@ void Agent::refresh_put_off() {
   for (const std::uint32_t slot : to_refresh_) {
     lines_[slot].put_off = false;
     refresh(slot);
-    aired_.note(plant_->destinations[crosspoints_[slot].id()], crosspoints_[slot]);
+    journal_.note_cuts(plant_->destinations[crosspoints_[slot].id()], crosspoints_[slot]);
   }
   to_refresh_.clear();
 }
@@ -301,7 +303,8 @@ LocalTime Agent::poll(LocalTime now) {
 
   if (clock_.locked()) phases_.poll(clock_.plant_time(now));
   const LocalTime next = std::min(send_reports(now), now + rest);
-  aired_.poll(contacts_.clock().now());
+  journal_.poll(contacts_.clock().now(),
+                [this](auto& changes, auto& entry) { return fill_journal(changes, entry); });
   return pushes_.empty() ? next : now;
 }
 

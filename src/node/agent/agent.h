@@ -7,12 +7,12 @@
 #include "control/observation.h"
 #include "control/setting.h"
 #include "node/agent/activations.h"
-#include "node/agent/aired_note.h"
 #include "node/agent/armed_salvos.h"
 #include "node/agent/arrivals.h"
 #include "node/agent/blemishes.h"
 #include "node/agent/crosspoint.h"
 #include "node/agent/headings.h"
+#include "node/agent/journal.h"
 #include "node/agent/lost_frames.h"
 #include "node/agent/new_frames.h"
 #include "node/agent/open_salvos.h"
@@ -48,7 +48,8 @@ class Agent final : public Switcher {
 
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
 
-  void keep_aired_in(AiredDisk disk) { aired_.open(std::move(disk)); }
+  void open_journal(JournalDisk disk);
+  void set_on_air(bool on_air) { journal_.set_on_air(on_air); }
   void report_stalls(const Stalls& stalls) { contacts_.report_stalls(stalls); }
   void report_gateways(std::vector<pb::GatewayReport> reports);
   void time_fetches(LocalTime now, bool after_backfill);  // call it before and after backfill is stored
@@ -155,6 +156,10 @@ class Agent final : public Switcher {
   void begin_era(Era era);
   void keep(const pb::Setting& setting, std::uint64_t term);
 
+  // In agent_journal.cpp.
+  bool fill_journal(Journal::Changes& changes, pb::JournalEntry& entry);
+  void resume_from_journal(LocalTime now);
+
   // In agent_report.cpp.
   LocalTime send_reports(LocalTime now);
   void send_holdings(ProcessId to, const pb::AskHoldings& asked);
@@ -177,10 +182,10 @@ class Agent final : public Switcher {
   SteadyTime gateways_read_;
 
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
-  Blemishes blemishes_{*plant_};
+  Blemishes blemishes_{*plant_, contacts_.clock().run()};
   std::optional<pb::Farewell> farewell_;
   LostFrames lost_frames_;
-  AiredNote aired_;
+  Journal journal_;
   PhaseLog phases_{media_};
   Arrivals arrivals_{media_};
   ArmedSalvos armed_{media_, channel_};

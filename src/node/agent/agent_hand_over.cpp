@@ -94,31 +94,31 @@ void LostFrames::inherit(const pb::HandOverState& old) {
 }
 
 void Blemishes::write_hand_over(pb::HandOverState& out) const {
-  for (std::size_t place = 0; place < journal_.size(); ++place) *out.add_blemishes() = journal_.at(place);
+  for (std::size_t place = 0; place < journal_.size(); ++place)
+    *(journal_.age_at(place) == Age::recalled ? out.add_recalled() : out.add_blemishes()) =
+        journal_.at(place);
   for (const auto& [destination, record] : records_) {
     for (const LostRun& run : record.held_back) *out.add_blemishes() = encoded(destination, run);
     if (record.run.frames > 0) *out.add_blemishes() = encoded(destination, record.run);
   }
-  for (const Edge& edge : edges_) *out.add_starts() = edge.frame;
   out.set_set_backs(set_backs_);
 }
 
 void Blemishes::inherit(const pb::HandOverState& old) {
   records_.clear();
-  journal_ = {};
+  journal_.clear();
+  for (const pb::Blemish& run : old.recalled()) recall(run);
   set_backs_ = old.set_backs();
   surveyed_ = {};
   std::map<DestinationId, const pb::Blemish*> latest;
   for (const pb::Blemish& run : old.blemishes()) latest[run.destination()] = &run;
   for (const pb::Blemish& run : old.blemishes()) {
-    if (&run == latest[run.destination()] && !run.cleared() && !run.has_removed()) {
+    if (&run == latest[run.destination()] && run.frames() > 0 && !run.cleared() && !run.has_removed()) {
       records_[run.destination()].run = decoded(run);
     } else {
-      journal_.add(run, true);
+      journal_.add(run, Age::held_back);
     }
   }
-  edges_.clear();
-  for (const pb::Blemish& edge : old.starts()) edges_.push_back({edge});
 }
 
 void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision settings_after) const {
@@ -198,8 +198,8 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
     reported_[slot].frames_lost = output.frames_lost();  // what this process marked off air was no loss
     reported_[slot].changed = report_number_ + 1;        // the replicas hold the old process's observations
     refresh(slot);
-    // The note is written whole, so its next write would drop the old process's marks.
-    aired_.note(plant_->destinations[crosspoints_[slot].id()], crosspoints_[slot]);
+    journal_.note_timeline(crosspoints_[slot].id());
+    journal_.note_cuts(plant_->destinations[crosspoints_[slot].id()], crosspoints_[slot]);
   }
 }
 

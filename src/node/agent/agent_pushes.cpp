@@ -72,10 +72,11 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
       if (take.immediate && revision_ > 0 && take.entry > crosspoint.timeline().revision)
         phases_.on_entry(now, take.key, destination, take.flows, take.frame);
     }
-    if (!lines_[slot].has_played) aired_.recall(plant_->destinations[destination], *timeline);
+    if (!lines_[slot].has_played) journal_.recall(plant_->destinations[destination], destination, *timeline);
     timeline->term = waiting.push.term();
     const Revision had = crosspoint.timeline().revision;
     crosspoint.update(std::move(*timeline), now);
+    journal_.note_timeline(destination);
     open_.note(now, crosspoint, had, waiting.push.term());
     hold_picks(now);
     if (const auto aside = set_aside_.find(destination);
@@ -161,6 +162,7 @@ bool Agent::enter_era(const pb::Push& push) {
 
 void Agent::begin_era(Era era) {
   era_ = era;
+  journal_.note_era();
   revision_ = sitting_ = 0;
   set_aside_.clear();
   for (Crosspoint& crosspoint : crosspoints_) crosspoint.forget_revision();
@@ -175,6 +177,7 @@ void Agent::keep(const pb::Setting& setting, std::uint64_t term) {
   auto copy = std::make_shared<pb::Setting>(setting);
   copy->set_term(term);
   kept = std::move(copy);
+  journal_.note_setting(setting.key());
   if (watcher_ != nullptr) watcher_->on_setting(setting.key());
 }
 

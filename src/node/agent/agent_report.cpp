@@ -94,6 +94,7 @@ pb::Report Agent::survey(LocalTime now) {
   encode(era_, *report.mutable_era());
   report.set_revision(revision_);
   report.set_sitting(sitting_);
+  if (journal_.recalled().has_position()) *report.mutable_journaled() = journal_.recalled().position();
   report.set_taking_in(taking_in());
   report.set_wants_whole(wants_whole_);
   report.set_asked_epoch(asked_epoch_);
@@ -137,7 +138,7 @@ pb::Report Agent::survey(LocalTime now) {
   }
   report.set_told_through(dated_ ? epoch_ns(told) : 0);
   blemishes_.survey(time, report_number_, [this](DestinationId id) { return lines_[slots_[id]].last_frame; });
-  blemishes_.forget(time, contacts_.held_by_most());
+  blemishes_.forget(time);
   phases_.survey(time, report_number_);
   arrivals_.survey(time, report_number_);
   for (pb::TakeReport& take : *report.mutable_takes()) {
@@ -182,7 +183,7 @@ void Agent::leave(LocalTime now, const Plant& edition) {
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) note_removal(now, slot);
   farewell_.emplace().set_node(plant_->processes[self_].name);
   pb::Report& report = *farewell_->mutable_report() = survey(now);
-  blemishes_.report(self_, 0, report);
+  blemishes_.report(self_, 0, report, true);
   contacts_.clock().issue(*report.mutable_sent());
   report.set_edition(edition.edition.number());
   report.set_told_through(dated_ && !report.stops().empty() ? report.stops().rbegin()->stopped() : 0);

@@ -61,7 +61,7 @@ void Blemishes::note_skipped(const OutputFrame& next, FrameNumber first) {
 }
 
 void Blemishes::note_start(const OutputFrame& frame) {
-  edges_.push_back({one_frame(*plant_, frame.destination, route_of(frame), frame.frame)});
+  journal_.add(one_frame(*plant_, frame.destination, route_of(frame), frame.frame), Age::fresh);
 }
 
 void Blemishes::take_edition(const Plant& plant) {
@@ -73,7 +73,6 @@ void Blemishes::take_edition(const Plant& plant) {
   plant_ = &plant;
 }
 
-// The replicas may have had the edition first, and made nothing of what they were told. So it is told again.
 void Blemishes::note_stop(DestinationId destination, const Flows& route, FrameNumber last, PlantTime now) {
   const Destination& spec = plant_->destinations[destination];
   // A node that wakes from a stall may meet the edition before it writes a frame.
@@ -84,14 +83,11 @@ void Blemishes::note_stop(DestinationId destination, const Flows& route, FrameNu
     end_run(destination, record, record.run.last < last);
     release(destination, record);
   }
-  edges_.push_back({one_frame(*plant_, destination, route, last)});
-  edges_.back().frame.set_stopped(epoch_ns(now));
-  for (Edge& edge : edges_) {
-    if (edge.frame.destination() != destination) continue;
-    set_removed(spec, edge.frame);
-    edge.report = 0;
-  }
-  journal_.note_removed(destination, edges_.back().frame.removed());
+  pb::Blemish stop = one_frame(*plant_, destination, route, last);
+  stop.set_stopped(epoch_ns(now));
+  set_removed(spec, stop);
+  journal_.note_removed(destination, stop.removed());
+  journal_.add(stop, Age::fresh);
 }
 
 // A run is of the first level that is marked, so the loss of an earlier one begins another.
@@ -149,7 +145,7 @@ void Blemishes::end_run(DestinationId destination, Record& record, bool cleared)
   if (has_no_time() || !record.held_back.empty()) {
     record.held_back.push_back(record.run);
   } else {
-    journal_.add(encoded(destination, record.run), false);
+    journal_.add(encoded(destination, record.run), Age::fresh);
   }
   record.run.frames = record.tail.frames = 0;
   if (record.held_back.size() >= kMostHeldBack) release(destination, record);
@@ -159,7 +155,7 @@ void Blemishes::end_run(DestinationId destination, Record& record, bool cleared)
 void Blemishes::release(DestinationId destination, Record& record) {
   may_release_ -= static_cast<double>(record.held_back.size());
   for (LostRun& run : std::exchange(record.held_back, {}))
-    journal_.add(encoded(destination, std::move(run)), true);
+    journal_.add(encoded(destination, std::move(run)), Age::held_back);
   record.changed = 0;
 }
 
@@ -216,9 +212,7 @@ void Blemishes::survey(PlantTime now, std::uint64_t number,
   std::erase_if(records_, [](const auto& each) {
     return each.second.run.frames == 0 && each.second.held_back.empty();
   });
-  for (Edge& edge : edges_) {
-    if (edge.report == 0) edge.report = number;
-  }
+  surveys_ = number;
 }
 
 // Only frames can show that a run is over. The time cannot, since it passes in a stall too.
@@ -240,38 +234,34 @@ void Blemishes::survey(PlantTime now, DestinationId destination, FrameNumber wri
   record.told_last = record.run.last;
 }
 
-void Blemishes::forget(PlantTime now, std::uint64_t held) {
+void Blemishes::forget(PlantTime now) {
   if (!kept_from_ || kept_from_ > now || journal_.is_full()) kept_from_ = now;
-  // Replicas that have gone quiet may have died before they wrote it.
-  const bool are_answering = std::exchange(held_, held) < held;
-  kept_from_ = std::max(kept_from_, journal_.forget(now, plant_->replicas, are_answering));
-  std::erase_if(edges_, [&](Edge& edge) {
-    std::optional<PlantTime>& since = edge.held_since;
-    since = edge.report <= held ? std::optional(since.value_or(now)) : std::nullopt;
-    if (!since || !are_answering || abs(now - *since) <= timing::kBlemishesKept) return false;
-    kept_from_ = std::max(kept_from_, since);
-    return true;
-  });
+  kept_from_ = std::max(kept_from_, journal_.forget(now, plant_->replicas));
 }
 
-void Blemishes::report(ProcessId replica, std::uint64_t since, pb::Report& report) {
-  report.set_set_backs(set_backs_);
-  report.set_kept_from(epoch_ns(kept_from_.value_or(PlantTime{})));
-  for (const Edge& edge : edges_) {
-    if (edge.report > since)
-      *(edge.frame.stopped() != 0 ? report.add_stops() : report.add_starts()) = edge.frame;
-  }
-  const auto caught_up =
-      journal_.report(replica, since, std::max(kRunsPerPage, kPageRunsPerOutput * most_records_), report);
-  if (!caught_up) return report.clear_told_through();
+// Those that have changed after that report.
+void Blemishes::list_open(std::uint64_t since, google::protobuf::RepeatedPtrField<pb::Blemish>& out) const {
   for (const auto& [destination, record] : records_) {
-    if (record.changed <= *caught_up) continue;
+    if (record.changed <= since) continue;
     const bool is_summary = !record.held_back.empty();
-    pb::Blemish& told = *report.add_blemishes() =
-        encoded(destination, is_summary ? record.held_back.front() : record.run);
+    pb::Blemish& told = *out.Add() = encoded(destination, is_summary ? record.held_back.front() : record.run);
     told.set_open(is_summary || record.open);
     told.set_cleared(false);
   }
+}
+
+void Blemishes::report(ProcessId replica, std::uint64_t since, pb::Report& report, bool is_last) {
+  report.set_set_backs(set_backs_);
+  report.set_kept_from(epoch_ns(kept_from_.value_or(PlantTime{})));
+  const std::size_t page =
+      is_last ? journal_.size() : std::max(kRunsPerPage, kPageRunsPerOutput * most_records_);
+  const auto caught_up = journal_.report(replica, since, page, report);
+  caught_up ? list_open(*caught_up, *report.mutable_blemishes()) : report.clear_told_through();
+}
+
+bool Blemishes::write_news(pb::JournalEntry& entry) {
+  if (written_ < surveys_) list_open(std::exchange(written_, surveys_), *entry.mutable_open());
+  return journal_.write_news(entry) || !entry.open().empty();
 }
 
 }  // namespace fabric

@@ -23,7 +23,10 @@ class HandOverState;
 
 class Blemishes {
  public:
-  explicit Blemishes(const Plant& plant) : plant_(&plant) {}
+  // `id` tells its numbers from those of any other process.
+  Blemishes(const Plant& plant, std::uint64_t id) : plant_(&plant), journal_(id) {}
+
+  void recall(const pb::Blemish& run) { journal_.add(run, Age::recalled); }  // of the node's last run
 
   void take_edition(const Plant& plant);
   void set_strain(Strain strain) { strain_ = strain; }
@@ -38,16 +41,20 @@ class Blemishes {
   // Notes which runs have begun or ended since the last report. `written` gives an output's latest frame.
   void survey(PlantTime now, std::uint64_t number, const std::function<FrameNumber(DestinationId)>& written);
 
-  // Drops what has ended, once most replicas have had time to store it. They hold report `held`.
-  void forget(PlantTime now, std::uint64_t held);
+  void on_grant(ProcessId replica, const pb::Grant& grant) { journal_.on_grant(replica, grant.place()); }
+  void forget(PlantTime now);  // what has ended, once most replicas have stored it
 
-  // Adds those that did so after report `since`, which that replica holds.
-  void report(ProcessId replica, std::uint64_t since, pb::Report& report);
+  // Adds those that did so after report `since`, which that replica holds. A node's last report has them all.
+  void report(ProcessId replica, std::uint64_t since, pb::Report& report, bool is_last = false);
+
+  bool write_news(pb::JournalEntry& entry);  // for the disk; returns whether there are any
 
   void write_hand_over(pb::HandOverState& out) const;
   void inherit(const pb::HandOverState& old);
 
  private:
+  using Age = OutageJournal::Age;
+
   // As in pb::Blemish. With no frames, it is no run.
   struct LostRun {
     FrameNumber first;
@@ -75,19 +82,13 @@ class Blemishes {
     std::uint64_t changed = 0;  // the report; zero until one has had it as it is
   };
 
-  // An output's start or stop.
-  struct Edge {
-    pb::Blemish frame;
-    std::uint64_t report = 0;  // the first to have it
-    std::optional<PlantTime> held_since = std::nullopt;
-  };
-
   bool has_no_time() const;
   void add(DestinationId destination, const Flows& route, FrameNumber first, FrameNumber last, Mark mark,
            std::uint8_t level);
   void end_run(DestinationId destination, Record& record, bool cleared);
   void release(DestinationId destination, Record& record);
   void survey(PlantTime now, DestinationId destination, FrameNumber written, Record& record);
+  void list_open(std::uint64_t since, google::protobuf::RepeatedPtrField<pb::Blemish>& out) const;
   void name_source(DestinationId destination, LostRun& run) const;
   pb::Blemish encoded(DestinationId destination, LostRun run) const;
   static LostRun decoded(const pb::Blemish& run);
@@ -95,11 +96,11 @@ class Blemishes {
   const Plant* plant_;
   Strain strain_ = Strain::none;
   std::map<DestinationId, Record> records_;
-  std::vector<Edge> edges_;
   OutageJournal journal_;
   double may_release_ = 0;  // runs that were held back
   std::size_t most_records_ = 0;
-  std::uint64_t held_ = 0;
+  std::uint64_t surveys_ = 0;  // the number of the last
+  std::uint64_t written_ = 0;  // and of the last that the disk has
   PlantTime surveyed_;
   std::uint32_t set_backs_ = 0;
   std::optional<PlantTime> kept_from_;  // as in a report

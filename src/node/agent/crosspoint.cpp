@@ -147,6 +147,8 @@ void Crosspoint::start(FrameNumber next) {
     runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
     runs_[i].to = std::move(own);
     runs_[i].frame = kNever;
+    runs_[i].on_trial =
+        timeline_.takes[i].unaired && !timeline_.takes[i].force && runs_[i].state == TakeState::resumed;
   }
   const Flows first = expected();
   active_.assign(first.begin(), first.end());
@@ -405,6 +407,9 @@ void Crosspoint::played(FrameNumber frame) {
   for (TakeProgress& run : runs_) {
     if (run.state == TakeState::resumed) run.frame = std::min(run.frame, frame);
   }
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (runs_[i].on_trial) judge_trial(i, frame);
+  }
   note_misses(frame + 1);
   counts_.hints_expired += std::erase_if(hints_, [&](const Hint& hint) {
     return frame >= hint.expires || due_at(spec_, hint.expires) > due_at(spec_, frame) + timing::kFarAhead;
@@ -562,6 +567,7 @@ void Crosspoint::adjust_holds() {
   };
   hold_all(active_, starts_);
   hold_all(expected(), starts_);
+  if (has_trial()) hold_all(route_before_trials(), starts_);
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
     if (is_waiting(i) && joins_on(take) <= next) hold_all(take.flows, soonest(take));
@@ -605,7 +611,7 @@ void Crosspoint::hold(FlowId flow, FrameNumber from) {
 }
 
 FrameNumber Crosspoint::attention() const {
-  if (!hints_.empty() || is_resuming()) return {};
+  if (!hints_.empty() || is_resuming() || has_trial()) return {};
   const FrameNumber next = media_.next_frame(id_);
   FrameNumber first = kNever;
   for (std::size_t i = 0; i < std::min(runs_.size() + 1, timeline_.takes.size()); ++i) {

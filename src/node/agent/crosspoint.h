@@ -62,7 +62,8 @@ class Crosspoint {
     return take < runs_.size() && is_over(runs_[take].state) && !timeline_.takes[take].yields;
   }
   bool has_played(std::size_t take) const {
-    return has_fired(take) && has_aired(runs_[take].state) && runs_[take].frame != kNever;
+    return has_fired(take) && has_aired(runs_[take].state) && runs_[take].frame != kNever &&
+           !runs_[take].on_trial;
   }
   const Take* find_open(SalvoKey key) const;
   FrameNumber soonest(const Take& take) const;  // that it may cut on
@@ -86,6 +87,7 @@ class Crosspoint {
     PlantTime named_at;           // when its present frame was heard of
     bool heard_too_late = false;  // that frame had been written
     bool displaced = false;       // by a take that has since been withdrawn
+    bool on_trial = false;        // it came due while the node was down, and its media has yet to come
     FrameNumber missed_at;        // the next frame, when it missed
 
     // Once it has aired. Both have kKeepFlow on the levels that it did not set, or that a later take had.
@@ -119,6 +121,9 @@ class Crosspoint {
   TakeProgress drop(const Withdrawal& withdrawal);
   bool starts_on(const Take& take, FrameNumber next) const;
   void start(FrameNumber next);
+  bool has_trial() const;
+  Flows route_before_trials() const;
+  void judge_trial(std::size_t take, FrameNumber frame);
   void follow_tags();
   void note_cut(FrameNumber frame);
   bool is_resuming() const;

@@ -40,8 +40,8 @@ void Crosspoint::report(pb::Report& report) const {
       if (take.repair && has_aired(run.state) && run.to[level] != kKeepFlow && run.to[level] != before[level])
         before[level] = kKeepFlow;
     }
-    const bool undecided =
-        run.state == TakeState::accepted || (run.state == TakeState::resumed && run.frame == kNever);
+    const bool undecided = run.state == TakeState::accepted ||
+                           (run.state == TakeState::resumed && (run.frame == kNever || run.on_trial));
     if (undecided) leave_open(take.frame);
     const PlantTime due = due_at(spec_, take.place);
     const bool is_due_again =

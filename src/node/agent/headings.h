@@ -40,6 +40,10 @@ class Headings {
     for (const auto& [name, setting] : settings) {
       for (const pb::Setting::Value& value : setting->values()) keys.push_back(value.salvo());
     }
+    write(std::move(keys), out);
+  }
+
+  void write(std::vector<SalvoKey> keys, List& out) const {
     std::ranges::sort(keys);
     keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
     for (const SalvoKey key : keys) {

@@ -7,88 +7,112 @@
 namespace fabric {
 namespace {
 
-constexpr std::size_t kMostRunsKept = 500'000;   // about 50 MB
+constexpr std::size_t kMostRunsKept = 500'000;   // about 60 MB
 constexpr std::size_t kMostKeptForFew = 50'000;  // replicas that are away, once the others have stored them
+constexpr std::size_t kMostRunsInAWrite = 5'000;
 
 // A replica that leaves so many reports unanswered is away.
 constexpr std::size_t kMostUnanswered = 64;
 
 }  // namespace
 
-void OutageJournal::add(const pb::Blemish& run, bool late) {
-  if (!is_full()) entries_.push_back({run.SerializeAsString(), late});
+void OutageJournal::add(const pb::Blemish& run, Age age) {
+  if (!is_full()) entries_.push_back({run.SerializeAsString(), run.destination(), age});
 }
 
 bool OutageJournal::is_full() const { return entries_.size() >= kMostRunsKept; }
 
-// The replicas may have had the edition first, and made nothing of what they were told. So they read it
-// again.
+// The replicas may have had the edition first, and made nothing of what they were told. So it is told again.
 void OutageJournal::note_removed(DestinationId destination, const pb::Blemish::Removed& removed) {
-  if (entries_.empty()) return;
-  removed_[destination] = removed;
-  readers_.clear();
-  storing_.clear();
-  stored_ = first_;
+  for (std::size_t place = 0, before = size(); place < before; ++place) {
+    if (entries_[place].destination != destination) continue;
+    pb::Blemish run = at(place);
+    *run.mutable_removed() = removed;
+    add(run, age_at(place));
+  }
+}
+
+void OutageJournal::clear() {
+  told_ = stored_ = first_ = end();
+  entries_.clear();
 }
 
 pb::Blemish OutageJournal::at(std::size_t place) const {
   pb::Blemish run;
   run.ParseFromString(entries_[place].run);
-  if (const auto found = removed_.find(run.destination()); found != removed_.end())
-    *run.mutable_removed() = found->second;
   return run;
+}
+
+void OutageJournal::on_grant(ProcessId replica, const pb::JournalPlace& place) {
+  Reader& reader = readers_[replica];
+  const bool is_of_this = place.journal() == id_ && place.held() <= end();
+  reader.held = is_of_this ? place.held() : 0;
+  reader.stored = std::min(place.stored(), reader.held);
+  reader.unanswered = 0;
 }
 
 std::optional<std::uint64_t> OutageJournal::report(ProcessId replica, std::uint64_t since,
                                                    std::size_t page_runs, pb::Report& report) {
   Reader& reader = readers_[replica];
-  if (since == 0) reader.next = reader.caught_up = 0;  // it may have restarted
-  // An answer says nothing of the pages before its own, which may have been lost.
-  for (; !reader.unanswered.empty() && reader.unanswered.front().report <= since;
-       reader.unanswered.pop_front()) {
-    const Page& page = reader.unanswered.front();
-    if (page.report != since) continue;
-    reader.next = std::max(reader.next, page.end);
-    if (page.last) reader.caught_up = page.report;
-  }
-  reader.next = std::max(reader.next, first_);
-  const bool is_away = reader.unanswered.size() >= kMostUnanswered;
+  if (since == 0) reader.held = reader.caught_up = 0;  // it may have restarted
+  if (since > reader.last_short) reader.caught_up = since;
+  const Number from = std::max(reader.held, first_);
   // What is kept for it alone would otherwise be sent again and again, for as long as it is down.
-  const Number page_end =
-      is_away && reader.next < stored_ ? reader.next : std::min(reader.next + page_runs, end());
-  if (is_away) reader.unanswered.pop_front();
-  reader.unanswered.push_back({report.number(), page_end, page_end == end()});
-  for (Number number = reader.next; number < page_end; ++number)
-    *report.add_blemishes() = at(number - first_);
-  return page_end == end() ? std::optional(reader.caught_up) : std::nullopt;
+  const bool is_away = reader.unanswered++ >= kMostUnanswered && from < stored_;
+  const Number page_end = is_away ? from : std::min(from + page_runs, end());
+  for (Number number = from; number < page_end; ++number) {
+    pb::Blemish run = at(number - first_);
+    auto* list = age_at(number - first_) == Age::recalled ? report.mutable_recalled()
+                 : run.frames() > 0                       ? report.mutable_blemishes()
+                 : run.stopped() != 0                     ? report.mutable_stops()
+                                                          : report.mutable_starts();
+    list->Add(std::move(run));
+  }
+  if (page_end > from) {
+    report.mutable_page()->set_journal(id_);
+    report.mutable_page()->set_since(reader.held);
+    report.mutable_page()->set_end(page_end);
+  }
+  if (page_end == end()) return reader.caught_up;
+  reader.last_short = report.number();
+  return std::nullopt;
 }
 
-// What at least `count` of them hold.
-OutageJournal::Number OutageJournal::held_by(const std::vector<ProcessId>& replicas,
-                                             std::size_t count) const {
-  std::vector<Number> held;
-  held.reserve(replicas.size());
-  for (const ProcessId id : replicas) held.push_back(readers_.contains(id) ? readers_.at(id).next : 0);
-  std::ranges::sort(held, std::greater());
-  return std::max(held[count - 1], first_);
+// By at least `count` of them.
+OutageJournal::Number OutageJournal::reached_by(const std::vector<ProcessId>& replicas, std::size_t count,
+                                                Number Reader::*place) const {
+  std::vector<Number> reached;
+  reached.reserve(replicas.size());
+  for (const ProcessId id : replicas) reached.push_back(readers_.contains(id) ? readers_.at(id).*place : 0);
+  std::ranges::sort(reached, std::greater());
+  return reached[count - 1];
 }
 
-std::optional<PlantTime> OutageJournal::forget(PlantTime now, const std::vector<ProcessId>& replicas,
-                                               bool are_answering) {
+std::optional<PlantTime> OutageJournal::forget(PlantTime now, const std::vector<ProcessId>& replicas) {
   if (entries_.empty() || replicas.empty()) return std::nullopt;
-  const Number held = held_by(replicas, replicas.size() / 2 + 1);
-  while (!storing_.empty() && storing_.back().second > held) storing_.pop_back();  // replicas have restarted
-  if (held > (storing_.empty() ? stored_ : storing_.back().second)) storing_.emplace_back(now, held);
-  std::optional<PlantTime> since;
-  for (; are_answering && !storing_.empty() && abs(now - storing_.front().first) > timing::kBlemishesKept;
-       storing_.pop_front())
-    std::tie(since, stored_) = storing_.front();
-  const Number held_by_all = held_by(replicas, replicas.size());
-  for (; first_ < stored_ && (!entries_.front().late || first_ < held_by_all || size() > kMostKeptForFew);
-       ++first_)
+  for (; told_ < end(); ++told_) entries_[told_ - first_].told = now;
+  for (const Number stored = reached_by(replicas, replicas.size() / 2 + 1, &Reader::stored);
+       stored_ < stored;)
+    entries_[stored_++ - first_].stored = now;
+  const Number held_by_all = reached_by(replicas, replicas.size(), &Reader::held);
+  std::optional<PlantTime> told;
+  for (; first_ < stored_ && abs(now - entries_.front().stored) > timing::kBlemishesKept &&
+         (age_at(0) == Age::fresh || first_ < held_by_all || size() > kMostKeptForFew);
+       ++first_) {
+    told = entries_.front().told;
     entries_.pop_front();
-  if (entries_.empty()) removed_.clear();
-  return since;
+  }
+  return told;
+}
+
+bool OutageJournal::write_news(pb::JournalEntry& entry) {
+  const Number from = std::max(written_.second, first_);
+  const std::pair written(first_, std::min(from + kMostRunsInAWrite, end()));
+  entry.set_outages_kept_from(first_);
+  entry.set_outages_from(from);
+  for (Number number = from; number < written.second; ++number)
+    entry.add_outages(entries_[number - first_].run);
+  return std::exchange(written_, written) != written;
 }
 
 }  // namespace fabric

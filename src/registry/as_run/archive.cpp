@@ -32,7 +32,10 @@ void amend(pb::AsRunLedger& ledger, const Vouching& vouching) {
   if (vouching.born != 0 && (ledger.born() == 0 || vouching.born < ledger.born()))
     ledger.set_born(vouching.born);
   if (vouching.unsettled) encode_span(*vouching.unsettled, *ledger.mutable_unsettled());
-  if (vouching.stops) ledger.set_stopped(ledger.unsettled().until());
+  if (vouching.stops) {
+    ledger.set_stopped(ledger.unsettled().until());
+    *ledger.mutable_stopped_with() = {vouching.replicas.begin(), vouching.replicas.end()};
+  }
   encode_spans(decode_spans(ledger.rests()) - vouching.doubted + vouching.rests, *ledger.mutable_rests());
   if (vouching.accounts.empty()) return;
   Accounts accounts = decode_accounts(ledger.accounts());

@@ -44,7 +44,8 @@ struct Vouching {
   Spans watched;
   std::int64_t born = 0;
   std::optional<Span> unsettled;
-  bool stops = false;  // with those, it has written all that it heard
+  bool stops = false;                 // with those, it has written all that it heard
+  std::vector<std::string> replicas;  // that the plant then has
   Spans rests;
   Accounts accounts;
   std::uint64_t after_writes = 0;  // it rests on those too, and is void if the file has had fewer

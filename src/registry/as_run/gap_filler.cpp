@@ -53,18 +53,30 @@ void GapFiller::ask(SteadyTime now, PlantTime time, const Spans& held, const Acc
   send(peer_, message);
 }
 
-bool GapFiller::do_most_lack(const Spans& times) const {
+std::vector<std::string> GapFiller::replica_names() const {
+  std::vector<std::string> names;
+  for (const ProcessId replica : plant_.replicas) names.push_back(plant_.processes[replica].name);
+  return names;
+}
+
+// One that was added since cannot have served without most of those before it, but it may show that they did.
+bool GapFiller::do_most_lack(const Spans& times, const Names& before) const {
+  const auto was_there = [&](ProcessId replica) {
+    return before.empty() || std::ranges::count(before, plant_.processes[replica].name) != 0;
+  };
   std::size_t lacking = 1;
   for (const ProcessId replica : plant_.replicas) {
     const auto held = held_.find(replica);
+    if (held == held_.end() && !was_there(replica)) return false;
     if (held == held_.end()) continue;
     const auto& [covered, watched_until] = held->second;
     if (boost::icl::intersects(covered, times)) return false;
     // One that has lost its file may have served, and have copied the earlier times since.
-    const bool has_its_file = watched_until != 0 && watched_until < boost::icl::upper(times);
+    const bool has_its_file =
+        was_there(replica) && watched_until != 0 && watched_until < boost::icl::upper(times);
     if (has_its_file && boost::icl::intersects(covered, Span(0, boost::icl::lower(times)))) ++lacking;
   }
-  return 2 * lacking > plant_.replicas.size();
+  return 2 * lacking > (before.empty() ? plant_.replicas.size() : static_cast<std::size_t>(before.size()));
 }
 
 void GapFiller::on_message(SteadyTime now, ProcessId from, const std::string& bytes, const Spans& covered) {

@@ -24,7 +24,10 @@ class GapFiller {
            const pb::AsRunLedger& ledger);
 
   // Whether most replicas, with this one, cover none of those times. Then no quorum served in them.
-  bool do_most_lack(const Spans& times) const;
+  // `before` are the replicas that the plant had as they began, if the file says so.
+  using Names = google::protobuf::RepeatedPtrField<std::string>;
+  bool do_most_lack(const Spans& times, const Names& before) const;
+  std::vector<std::string> replica_names() const;
 
   // `covered` has doubts that may not have reached the disk.
   void on_message(SteadyTime now, ProcessId from, const std::string& bytes, const Spans& covered);

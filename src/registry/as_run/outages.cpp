@@ -99,6 +99,23 @@ void Outages::on_report(ProcessId from, const pb::Report& report) {
   note_unplayed(node, report);
   if (is_dated(report)) note_account(from, report);
   note_outputs(from, node, report);
+  if (!report.has_page()) return;
+  pb::JournalPlace& place = places_[from];
+  if (place.journal() != report.page().journal()) place.Clear();
+  place.set_journal(report.page().journal());
+  if (report.page().since() <= place.held()) place.set_held(std::max(place.held(), report.page().end()));
+}
+
+void Outages::acknowledge(ProcessId node, pb::Grant& grant) const {
+  if (const auto found = places_.find(node); found != places_.end()) *grant.mutable_place() = found->second;
+}
+
+void Outages::note_stored(const Places& written) {
+  for (const auto& [node, was] : written) {
+    if (const auto place = places_.find(node);
+        place != places_.end() && place->second.journal() == was.journal())
+      place->second.set_stored(was.held());
+  }
 }
 
 void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
@@ -111,17 +128,20 @@ void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
 }
 
 void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Report& report) {
-  for (const pb::Blemish& start : report.starts()) {
-    if (const auto output = output_of(plant_, from, start))
-      add_routed(add(Item::STARTED, node, *output, start, ""), *output, start.sources());
-  }
-  for (const pb::Blemish& run : report.blemishes()) {
-    if (const auto output = output_of(plant_, from, run)) note_run(node, *output, run);
-  }
-  for (const pb::Blemish& stop : report.stops()) {
-    if (const auto output = output_of(plant_, from, stop))
-      add_routed(add(Item::REMOVED, node, output->name, decode_time(stop.stopped()), kWhyRemoved), *output,
-                 stop.sources());
+  for (const auto* list : {&report.starts(), &report.blemishes(), &report.stops(), &report.recalled()}) {
+    for (const pb::Blemish& told : *list) {
+      const auto output = output_of(plant_, from, told);
+      if (!output) continue;
+      if (told.stopped() != 0) {
+        add_routed(add(Item::REMOVED, node, output->name, decode_time(told.stopped()), kWhyRemoved), *output,
+                   told.sources());
+      } else if (told.frames() > 0) {
+        note_run(node, *output, told);
+      } else {
+        add_routed(add(Item::STARTED, node, *output, told, ""), *output, told.sources());
+        if (list == &report.recalled()) recalled_starts_.insert(out_.back().time());
+      }
+    }
   }
 }
 
@@ -152,6 +172,9 @@ void Outages::note_account(ProcessId node, const pb::Report& report) {
 }
 
 bool Outages::carry_over(std::int64_t from, std::int64_t until) {
+  // Only a registry that serves can start an output.
+  const auto start = recalled_starts_.upper_bound(from + kSettledAfter.count());
+  if (start != recalled_starts_.end() && *start < until) return false;
   std::map<std::string, Stretch> joins;
   for (const auto& [node, first] : first_words_) {
     std::int64_t last_word = 0;

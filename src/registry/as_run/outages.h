@@ -18,6 +18,14 @@ class Outages {
       : plant_(plant), evidence_(evidence), state_(state), out_(out), heard_(heard) {}
 
   void on_report(ProcessId from, const pb::Report& report);  // after the evidence has taken it in
+
+  // How far it has read each node's journal. A node keeps its entries until most replicas have stored them.
+  using Places = std::map<ProcessId, pb::JournalPlace>;
+  const Places& places() const { return places_; }
+  void acknowledge(ProcessId node, pb::Grant& grant) const;
+  void note_stored(const Places& written);
+  void read_again() { places_.clear(); }
+
   void on_moves(Moves moves);
   void await_copies();  // this replica cannot tell which outputs an earlier file had, and another may
   void on_farewell(ProcessId from, const pb::Farewell& farewell);
@@ -79,6 +87,8 @@ class Outages {
   Items& out_;
   Accounts& heard_;
   Accounts accounts_;
+  Places places_;
+  std::set<std::int64_t> recalled_starts_;  // of nodes' earlier runs, which the log may have lacked
   std::map<std::string, FirstWord> first_words_;
   std::map<std::string, Latest> hearing_;  // the nodes that have reported lately
   std::map<std::string, std::shared_ptr<const pb::AsRunAccount::Unplayed>>

@@ -16,6 +16,7 @@ void follow(Vouching& first, const Vouching& then) {
   if (first.born == 0 || then.born == kBornLongAgo) first.born = then.born;
   if (then.unsettled) first.unsettled = then.unsettled;
   first.stops = then.stops;
+  first.replicas = then.replicas;
   first.rests = first.rests - then.doubted + then.rests;
   merge(then.accounts, first.accounts);
 }
@@ -187,7 +188,7 @@ void Recorder::resume_watch() {
 // The nodes have had time to show that the log has gone back.
 void Recorder::judge_rest() {
   const Spans gaps = Spans(*rest_) - covered();
-  if (!gaps.empty() && !filler_.do_most_lack(gaps)) return;
+  if (!gaps.empty() && !filler_.do_most_lack(gaps, stored_->stopped_with())) return;
   for (const Span& gap : gaps) {
     if (epoch_ns(history_from_) <= gap.lower() && outages_.carry_over(gap.lower(), gap.upper()))
       next_.rests += gap;
@@ -198,6 +199,7 @@ void Recorder::judge_rest() {
 void Recorder::stop() {
   if (!stored_) return;
   next_.stops = watch_.has_value();
+  next_.replicas = filler_.replica_names();
   write(applied_);
 }
 
@@ -304,7 +306,7 @@ void Recorder::write(PlantTime now) {
       due.emplace_hint(due.end(), key, time);
   }
   busy_ = true;
-  in_hand_ = {waiting_.size(), weight_};
+  in_hand_ = {waiting_.size(), weight_, outages_.places()};
   scribe_.run([batches = waiting_, vouching = writing_, due = std::move(due)](
                   const Archive& archive) { return archive.write(batches, vouching, due); },
               std::bind_front(&Recorder::on_written, this));
@@ -318,6 +320,7 @@ void Recorder::on_written(const std::optional<pb::AsRunLedger>& ledger, const st
   writing_ = {};
   waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(in_hand_.batches));
   weight_ -= in_hand_.weight;
+  outages_.note_stored(in_hand_.places);
   // Items are written before their time is vouched for, so the file that was set aside has the latest.
   const bool is_new_file = std::exchange(writes_, ledger->writes()) >= ledger->writes();
   if (is_new_file) give_up_claims();
@@ -338,6 +341,7 @@ void Recorder::give_up_claims() {
   watch_.reset();
   unsettled_.reset();
   filler_.set_watched_until(0);
+  outages_.read_again();
   writing_ = {.doubted = writing_.doubted};
   next_ = {.doubted = next_.doubted, .unsettled = Span()};
   renew_accounts();

@@ -96,6 +96,7 @@ class Recorder {
   struct {
     std::size_t batches = 0;
     std::size_t weight = 0;
+    Outages::Places places;
   } in_hand_;  // of the write under way
 
   std::optional<pb::AsRunLedger> stored_;

@@ -139,6 +139,25 @@ const pb::Holdings* holdings_to_adopt(const Context& context, ProcessId node) {
   return held.asked_epoch() == context.log->epoch() && !context.is_estranged(node) ? &held : nullptr;
 }
 
+Journaled judge_journal(const Context& context, ProcessId node, const pb::Report& report) {
+  const pb::Position& held = report.journaled();
+  const Era era = decode(held.era());
+  if (!report.has_journaled() || era.lineage != context.era().lineage) return Journaled::known;
+  const bool has_forked = context.sittings.has_lost(held.revision(), held.sitting());
+  if (era.epoch > context.era().epoch || (era == context.era() && has_forked)) return Journaled::lost;
+  if (era == context.era()) {
+    const bool is_ahead =
+        held.revision() > context.state.revision() || held.sitting() > context.sittings.last();
+    return is_ahead ? Journaled::ahead : Journaled::known;
+  }
+  const auto unadopted = context.state.unadopted().find(context.plant.processes[node].name);
+  if (unadopted == context.state.unadopted().end()) return Journaled::known;
+  const auto lacked_it = [&](const pb::Unadopted::Log& recovered) {
+    return decode(recovered.era()) == era && (has_forked || held.revision() > recovered.revision());
+  };
+  return std::ranges::any_of(unadopted->second.logs(), lacked_it) ? Journaled::lost : Journaled::known;
+}
+
 pb::Unadopted::Log end_of_log(const Context& context, const State& state) {
   pb::Unadopted::Log end;
   // An empty log is behind every node, whatever epoch it has heard of.

@@ -18,4 +18,12 @@ Nanos longest_prefetch(const Plant& plant);
 
 pb::Unadopted::Log end_of_log(const Context& context, const State& state);
 
+// How the log stands to the routes that a node which has just started has on its disk.
+enum class Journaled : std::uint8_t {
+  known,  // or they are of another life of the plant, which emptying the replicas' disks has ended
+  ahead,  // either this replica lags, or the next sitting will show them to be lost
+  lost,
+};
+Journaled judge_journal(const Context& context, ProcessId node, const pb::Report& report);
+
 }  // namespace fabric::registry

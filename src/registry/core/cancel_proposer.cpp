@@ -22,21 +22,21 @@ void name_part(const SalvoRequest& request, pb::CancelEntry& entry) {
   }
 }
 
+// A cancel that is near would leave it to cut: a third party's take, or one that a forced recovery has lost.
+bool is_beyond_nodes(const RouteResult& route) {
+  return route.destination == kNoDestination && stands(route.state);
+}
+
 }  // namespace
 
-// Whether it may have cut before the time went back. A cancel that is near would leave a third party's take,
-// or one that a forced recovery has lost, to cut.
+// Whether it may have cut before the time went back.
 bool CancelProposer::is_for_nodes_to_stop(const Record& salvo) const {
-  const auto is_beyond_nodes = [](const RouteResult& route) {
-    return route.destination == kNoDestination && stands(route.state);
-  };
   const auto is_in_doubt = [&](const RouteResult& route) {
     if (!is_pending(route.state) || route.destination == kNoDestination) return false;
     const Take* take = context_.state.timeline(route.destination).find(salvo.entry, route.frame);
     return take != nullptr && set_back_.may_have_aired(route.destination, *take);
   };
-  return std::ranges::none_of(salvo.result.routes, is_beyond_nodes) &&
-         std::ranges::any_of(salvo.result.routes, is_in_doubt);
+  return std::ranges::any_of(salvo.result.routes, is_in_doubt);
 }
 
 // Even a refusal is an entry: a deposed leader could otherwise refuse what its successor has done.
@@ -71,8 +71,10 @@ std::optional<Wait> CancelProposer::consider(const ForwardedRequest& forwarded, 
   entry.mutable_cancel()->set_near(
       is_picked || handed_over ||
       (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
-  if (record && entry.cancel().settings().empty() && is_for_nodes_to_stop(*record))
-    entry.mutable_cancel()->set_near(true);
+  if (record && entry.cancel().settings().empty() && is_for_nodes_to_stop(*record)) {
+    std::ranges::any_of(salvo->routes, is_beyond_nodes) ? entry.mutable_cancel()->set_near_for_nodes(true)
+                                                        : entry.mutable_cancel()->set_near(true);
+  }
   if (salvo != nullptr && salvo->routes.empty())
     entry.mutable_cancel()->set_near(frames_.earliest_setting() + behind > salvo->time);
   if (proposals_.propose(entry, [this, call = forwarded.call] { proposed_cancels_.erase(call); })) {

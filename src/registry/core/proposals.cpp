@@ -10,9 +10,18 @@
 
 namespace fabric::registry {
 
+void Proposals::date(pb::Entry& entry) {
+  entry.set_made(epoch_ns(context_.time()));
+  if (context_.clock.founded() != context_.sittings.reached().present().founded)
+    entry.set_period(epoch_ns(context_.clock.founded()));
+  const Nanos lead = context_.time().time_since_epoch() - context_.steady().time_since_epoch();
+  entry.set_leapt(lead_ && abs(lead - *lead_) > timing::kLeastJump);
+  lead_ = lead;
+}
+
 bool Proposals::propose(pb::Entry& entry, std::function<void()> settled) {
   entry.set_format(kStoredFormat);
-  if (context_.clock.locked()) entry.set_made(epoch_ns(context_.time()));
+  if (context_.clock.locked()) date(entry);
   if (const auto& files = context_.plant.edition.digests;
       files.size() == 1 && files[0] != context_.state.naming().file()) {
     entry.mutable_naming()->set_file(files[0]);
@@ -64,6 +73,7 @@ void Proposals::end_turn() {
 void Proposals::on_deposed() {
   for (const auto& [number, settled] : std::exchange(unsettled_, {})) settled();
   assert(plans_.empty());
+  lead_.reset();
 }
 
 const Plan* Proposals::plan_of(SalvoKey key) const {

@@ -34,6 +34,8 @@ class Proposals {
   }
 
  private:
+  void date(pb::Entry& entry);
+
   struct Departing {
     log::Index index = 0;
     SteadyTime until;
@@ -46,6 +48,7 @@ class Proposals {
   std::uint64_t last_adoption_ = 0;
   std::optional<Departing> departing_;
   std::map<SalvoKey, std::shared_ptr<const Plan>> plans_;
+  std::optional<Nanos> lead_;  // of the plant's time over the steady clock, at the last entry
 };
 
 }  // namespace fabric::registry

@@ -28,7 +28,8 @@ void Replica::glean(ProcessId from, const pb::Report& report) {
   const Gleanings::Of& of = context.gleanings.of(from);
   const bool adopts = leader_.active() && context.awaits_adoption(from) && !context.is_estranged(from) &&
                       context.evidence.age(from) <= timing::kContact &&
-                      holdings_to_adopt(context, from) == nullptr;
+                      holdings_to_adopt(context, from) == nullptr &&
+                      judge_journal(context, from, report) != Journaled::lost;
   if (leader_.active() && reconciler_.wants_copy_of(from)) ask_holdings(from, false, 0);
   if (of.ahead_since && context.steady() - *of.ahead_since < kTimeToGlean) recorder->await_node_ahead();
   if (!of.ahead_since && !adopts) return;

@@ -4,6 +4,7 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "registry/as_run/recorder.h"
+#include "registry/core/adoption.h"
 #include "registry/core/replica.h"
 #include "registry/core/venue_limits.h"
 
@@ -151,8 +152,14 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
   if (has_quorum && context.annex != nullptr) context.annex->tell_groups(from, *answer.mutable_grant());
   answer.mutable_grant()->set_nothing_stored(has_quorum && publisher_.has_nothing_for(from));
+  recorder->outages().acknowledge(from, *answer.mutable_grant());
+  const Journaled journaled = judge_journal(context, from, report);
+  answer.mutable_grant()->set_lacks_journaled(has_quorum && journaled == Journaled::lost);
+  if (journaled == Journaled::ahead) leader_.hear_of_sitting(report.journaled().sitting());
   context.channel.send(from, answer);
-  if (!has_quorum || has_lost(decode(report.era()), report.revision(), report.sitting())) return;
+  if (!has_quorum || journaled != Journaled::known ||
+      has_lost(decode(report.era()), report.revision(), report.sitting()))
+    return;
   if (report.revision() > 0 || !report.locked() || context.plant.processes[from].destinations.empty())
     return publisher_.catch_up(from, report);
   // A node starts on the first routes that it gets, so they must lack no take that it fired in its last run.

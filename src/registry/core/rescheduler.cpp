@@ -8,6 +8,13 @@
 #include "registry/state/miss_cause.h"
 
 namespace fabric::registry {
+namespace {
+
+// By then its panel has been sent the route as it stands, and its operator has made other plans. It is longer
+// than a take waits for a source that is present.
+constexpr Nanos kPressLife = 2 * timing::kRequestLife;
+
+}  // namespace
 
 bool Rescheduler::is_present(FlowId flow) const {
   if (!context_.plant.has_flow(flow) || context_.plant.flows[flow].removed) return false;
@@ -168,6 +175,11 @@ void Rescheduler::amend(const Record& salvo, const Misses& misses) {
       if (present) amend.add_unreached(destination);
       spdlog::warn("the take to \"{}\" failed: its source is {}", spec.name,
                    present ? "out of reach" : "absent");
+      continue;
+    }
+    if (take.press && !take.aired && context_.time() - due_at(spec, take.place) > kPressLife) {
+      amend.add_failed(destination);
+      amend.add_lapsed(destination);
       continue;
     }
     // More notice helps an entry that came too late, but would only put off the verdict on an absent source.

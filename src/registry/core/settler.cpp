@@ -60,7 +60,7 @@ void Settler::settle() {
 // An entry's date is all that shows a later leader how far the time had got: see TimeReached.
 bool Settler::is_date_news() const {
   const TimeReached& reached = context_.sittings.reached();
-  return reached.has_gone_back(context_.time()) ||
+  return reached.has_gone_back(context_.time()) || reached.present().founded != context_.clock.founded() ||
          context_.state.settings().has_come_due(reached.latest, context_.time());
 }
 

@@ -64,7 +64,15 @@ bool StrandedTakes::may_have_aired(DestinationId destination, const Take& take) 
       (take.entry <= logged.after && due <= logged.from + timing::kContact))
     return true;
   const auto salvo = context_.state.history().record(take.key);
-  return salvo && salvo->result.asked > ahead;
+  return (salvo && salvo->result.asked > ahead) || is_of_unclosed_period(spec.node, take);
+}
+
+// Only its node can say how far that period got, since it may have played on after the replicas had stopped.
+bool StrandedTakes::is_of_unclosed_period(ProcessId node, const Take& take) const {
+  const Period& present = context_.sittings.reached().present();
+  const LatestReport& said = context_.evidence.of(node);
+  return (take.entry < present.first || present.founded != context_.clock.founded()) &&
+         (said.revision == 0 || said.proved + kTimeToHear < nodes_heard_by_);
 }
 
 // Since the last jump. A node that has restarted can tell only once it has its routes.
@@ -163,6 +171,7 @@ void StrandedTakes::set_settings_back() {
     set_back.set_after(after);
     set_back.set_to(epoch_ns(context_.time()));
     set_back.set_unseen(unseen);
+    set_back.set_kept_through(context_.sittings.reached().left(context_.clock.founded()));
     if (!context_.state.settings().has_stranded(set_back)) continue;
     may_be_stranded_ = true;
     if (!amendments_.has(entry.amend().key())) amendments_.propose(entry);

@@ -33,6 +33,7 @@ class StrandedTakes {
   bool is_ahead(ProcessId node) const;
   bool has_stranded_behind(DestinationId destination, const Take& cue) const;
   bool has_had_its_say(ProcessId node) const;
+  bool is_of_unclosed_period(ProcessId node, const Take& take) const;
   void set_settings_back();
   void bring_forward(SalvoKey key, const std::vector<DestinationId>& destinations);
 

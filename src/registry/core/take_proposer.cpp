@@ -228,6 +228,7 @@ bool TakeProposer::propose(const ForwardedRequest& forwarded, Plan plan, bool re
   salvo.set_force(request.force);
   salvo.set_immediate(!request.frame);
   salvo.set_repair(repair);
+  salvo.set_press(request.caller.panel && !request.frame);
   salvo.set_joins_from(epoch_ns(plan.joins_from));
   salvo.set_opens(epoch_ns(plan.opens));
   salvo.set_alone(plan.alone && plan.opens != PlantTime{});

@@ -12,7 +12,7 @@ constexpr std::size_t kMostSittings = 4096;
 
 bool Sittings::apply(const pb::Entry& entry, Revision revision) {
   if (!entry.has_catalog()) last_active_ = decode_time(entry.made());
-  reached_.note(last_active_, revision);
+  if (!entry.has_catalog()) reached_.note(last_active_, revision, decode_time(entry.period()), entry.leapt());
   if (!entry.opens_sitting()) return false;
   const SittingId least = std::max<SittingId>(known_.back().id + 1, entry.least_sitting());
   known_.push_back({revision, std::max<SittingId>(least, epoch_ns(last_active_))});
@@ -46,6 +46,12 @@ std::string Sittings::piece() const {
   piece.set_time_reached(epoch_ns(reached_.latest));
   piece.mutable_jump_back()->set_from(epoch_ns(reached_.jump.from));
   piece.mutable_jump_back()->set_after(reached_.jump.after);
+  for (const Period& period : reached_.periods) {
+    pb::Piece::Period& out = *piece.add_periods();
+    out.set_founded(epoch_ns(period.founded));
+    out.set_first(period.first);
+    out.set_latest(epoch_ns(period.latest));
+  }
   return piece.SerializeAsString();
 }
 
@@ -56,6 +62,9 @@ void Sittings::restore(std::span<const std::string> pieces) {
   if (pieces.empty() || !piece.ParseFromString(pieces.back()) || piece.sittings().empty()) return;
   reached_ = {decode_time(piece.time_reached()),
               {decode_time(piece.jump_back().from()), piece.jump_back().after()}};
+  if (!piece.periods().empty()) reached_.periods.clear();
+  for (const pb::Piece::Period& each : piece.periods())
+    reached_.periods.push_back({decode_time(each.founded()), each.first(), decode_time(each.latest())});
   known_.clear();
   for (const pb::Piece::Sitting& sitting : piece.sittings())
     known_.push_back({sitting.first(), sitting.id()});

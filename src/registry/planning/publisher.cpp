@@ -243,18 +243,7 @@ void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>&
   }
 }
 
-void Publisher::follow_time() {
-  if (!context_.knows_time()) return;
-  const PlantTime now = context_.time();
-  const Nanos passed = context_.steady() - std::exchange(followed_, context_.steady());
-  const Nanos jump = now - stretch_.until - passed;
-  if (jump < -timing::kLeastJump) before_set_back_ = stretch_;
-  if (abs(jump) > timing::kLeastJump) stretch_.from = now;
-  stretch_.until = now;
-}
-
 SteadyTime Publisher::poll() {
-  follow_time();
   if (context_.steady() >= send_by_) send_gathered();
   return send_by_;
 }
@@ -319,8 +308,8 @@ void Publisher::catch_up(ProcessId node, const pb::Report& report) {
 }
 
 // Before the time went back, so a node that starts must do so on it. If the node has run since and still
-// waits with the take, only the leader had that time. The log's dates do not show a jump forward, so a take
-// may have come due by that alone, unless it was asked for under the wrong date, or this replica saw it wait.
+// waits with the take, only the leader had that time. So may a take have come due by a jump forward alone,
+// unless it was asked for under the wrong date, or its own period reached it.
 bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take) const {
   const Destination& spec = context_.plant.destinations[destination];
   const auto& [from, after] = context_.sittings.reached().jump;
@@ -328,9 +317,9 @@ bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take
       due_at(spec, decode_frame(take.place())) > from || !context_.knows_time())
     return false;
   const auto salvo = context_.state.history().record(take.key());
-  return salvo && (salvo->result.asked > context_.time() + timing::kLeastJump ||
-                   (salvo->result.asked >= before_set_back_.from &&
-                    due_at(spec, decode_frame(take.place())) <= before_set_back_.until));
+  const Period period = context_.sittings.reached().period_of(take.entry());
+  return (salvo && salvo->result.asked > context_.time() + timing::kLeastJump) ||
+         (period.founded != PlantTime{} && due_at(spec, decode_frame(take.place())) <= period.latest);
 }
 
 // It is withdrawn whole unless its locked part has cut, so a node starts on no part that has not.

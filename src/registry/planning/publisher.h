@@ -75,7 +75,6 @@ class Publisher {
   bool hints_were_late(const pb::Entry& entry);
   bool came_due_unheard(DestinationId destination, const pb::Take& take) const;
   bool follows_this_log(ProcessId node) const;
-  void follow_time();
   bool hangs_on_closing_take(SalvoKey key) const;
   bool is_late(DestinationId destination, const Take& take) const;
 
@@ -104,15 +103,6 @@ class Publisher {
     SittingId sitting = 0;
   };
   std::vector<std::optional<Followed>> followed_by_;  // by node
-
-  // A stretch of the plant's time through which this replica has run, and has seen no jump.
-  struct Stretch {
-    PlantTime from;
-    PlantTime until;
-  };
-  Stretch stretch_;
-  Stretch before_set_back_;
-  SteadyTime followed_;
 
   std::deque<std::pair<SalvoKey, PlantTime>> hinted_;  // lately by the leader, and by when they had left
 

@@ -18,8 +18,9 @@ int count_stranded(const pb::Setting& setting, const pb::SetBack& jump) {
     const pb::Setting::Value& value = setting.values(count - 1);
     const PlantTime time{Nanos{value.time()}};
     // The log's dates may have passed it by a jump forward, unless it was asked for under the wrong date.
-    const bool was_reached =
-        time <= from && (!jump.unseen() || PlantTime{Nanos{value.asked()}} > now + timing::kLeastJump);
+    const bool was_reached = time <= from &&
+                             (jump.kept_through() == 0 || value.entry() > jump.kept_through()) &&
+                             (!jump.unseen() || PlantTime{Nanos{value.asked()}} > now + timing::kLeastJump);
     if (after != 0 && setting.revision() <= after && was_reached && time > now + timing::kLeastJump)
       return count;
     const bool was_due =

@@ -184,6 +184,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
               .repair = entry.repair(),
               .immediate = entry.immediate(),
               .yields = timeline.lock && !route.locked && record.result.verb == Verb::fire,
+              .press = entry.press(),
               .notice = notice_of(entry, route.destination, place),
               .awaited = awaited & kAllLevels,
               .route = static_cast<std::uint32_t>(&route - record.result.routes.data()),

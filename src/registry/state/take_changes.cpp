@@ -38,6 +38,16 @@ void note_put_back(Timeline& timeline, const Take& repair, std::span<const Level
   });
 }
 
+// Both lists are in the order of their destinations.
+std::string why_failed(const pb::AmendEntry& entry, DestinationId destination) {
+  if (entry.node_behind()) return std::string(kNodeIsBehind);
+  if (std::ranges::binary_search(entry.lapsed(), destination))
+    return "it was a panel's press, and could not cut within 5 s";
+  return std::ranges::binary_search(entry.unreached(), destination)
+             ? "its source was present, but its media did not arrive"
+             : "its source was absent for a second";
+}
+
 ReportedTake reported_in(const pb::TakeReport& report) {
   return {decode_enum(report.state(), kLastTakeState), &report};
 }
@@ -83,15 +93,10 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
       if (SABOTAGED("rename-goes-last")) std::rotate(take, take + 1, timeline.takes.end());
     });
   }
-  const std::set<DestinationId> unreached(entry.unreached().begin(), entry.unreached().end());
   for (const DestinationId destination : entry.failed()) {
     amend(destination, [&](RouteResult& route, Timeline& timeline, auto take) {
       advance(Holder::log, route.state, TakeState::failed);
-      route.reason = std::string(entry.node_behind() ? kNodeIsBehind
-                                 : unreached.contains(destination)
-                                     ? "its source was present, but its media did not arrive"
-                                     : "its source was absent for a second") +
-                     ", so the old sources play on";
+      route.reason = why_failed(entry, destination) + ", so the old sources play on";
       timeline.failed_on = take->frame;
       route.levels = foresee(timeline, *take);
       timeline.takes.erase(take);

@@ -20,7 +20,9 @@ Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
     if (!entry.near()) cancel_part(entry, *record, cause);
     return commit();
   }
-  for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near());
+  for (RouteResult& route : record->result.routes)
+    stop(*record, route, cause,
+         entry.near() || (entry.near_for_nodes() && route.destination != kNoDestination));
   record->closes_whole = record->result.require_all;
   if (!entry.near()) {
     record->cancelled_by = cause;

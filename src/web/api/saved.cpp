@@ -64,7 +64,7 @@ bool are_alike(const std::vector<RouteRequest>& some, const std::vector<RouteReq
 
 // Routes hold only names. So a spare is chosen afresh if none of its routes is as it was, or if the save has
 // no other purpose, since it changes nothing.
-void find_fresh_spares(const Front& front, SalvoRequest& request) try {
+void find_fresh_spares(const Front& front, SalvoRequest& request, bool is_described) try {
   auto& save = std::get<ask::Save>(request.intent);
   const Plant& plant = front.names->plant();
   const auto library = front.registry.library();
@@ -75,7 +75,7 @@ void find_fresh_spares(const Front& front, SalvoRequest& request) try {
   std::set<FlowId> afresh;
   for (const SpareRoute& route : spares) afresh.insert(std::get<0>(route));
   // A sheet of the salvo has no description, so to leave that out is no edit.
-  const bool is_described_anew = !save.description.empty() && save.description != saved->description();
+  const bool is_described_anew = is_described && save.description != saved->description();
   if (is_described_anew || request.require_all != saved->require_all() ||
       !are_alike(request.routes, before)) {
     for (const SpareRoute& route : spares_in(plant, before)) {
@@ -179,7 +179,7 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
       const std::vector<DestinationId> destinations = chosen_destinations(current, *front.names);
       return save_current(front, request, destinations, front.expecting(request, reply));
     }
-    find_fresh_spares(front, request);
+    find_fresh_spares(front, request, !body.members["description"].is_null());
     keep_given_routes(body.members["routes"], request);
     front.submit(request, reply);
   });

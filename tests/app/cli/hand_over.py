@@ -73,11 +73,9 @@ def is_running(pid: int) -> bool:
     return False
 
 
-def has_open(pid: int, file: Path) -> bool:
-    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-        with suppress(OSError):
-            if descriptor.samefile(file):
-                return True
+def waits_for_a_pipe(pid: int) -> bool:
+    with suppress(OSError):
+        return any("partner" in wait.read_text() for wait in Path(f"/proc/{pid}/task").glob("*/wchan"))
     return False
 
 
@@ -257,17 +255,15 @@ class HandOver(unittest.TestCase):
     def test_the_old_process_ends_though_its_disk_stalls(self) -> None:
         self.start()
         old, note = self.pid("gallery"), self.plant.dir / "aired/gallery"
-        note.parent.mkdir(exist_ok=True)
-        os.mkfifo(note)  # once it is full, a write waits as on a stalled disk
-        pipe = os.open(note, os.O_RDWR | os.O_NONBLOCK)
-        self.addCleanup(os.close, pipe)
-        self.addCleanup(os.read, pipe, 1 << 20)
-        with suppress(BlockingIOError):
-            while True:
-                os.write(pipe, bytes(4096))
         self.plant.wait_for("monitor", video="guest")
+        wait_until(note.exists, "it has a journal")
+        pipe = note.with_name("pipe")
+        os.mkfifo(pipe)  # with no reader, a writer waits as on a stalled disk
+        self.addCleanup(lambda: os.close(os.open(pipe, os.O_RDWR)))
+        note.unlink()
+        note.hardlink_to(pipe)
         self.plant.take("monitor", "guest", force=True)
-        wait_until(lambda: has_open(old, note), "it notes the cut")
+        wait_until(lambda: waits_for_a_pipe(old), "it notes the cut")
         note.unlink()
         done = self.restart("gallery")
         self.assertEqual(done.returncode, 0, done.stderr)

@@ -25,7 +25,7 @@ TEST(Blemishes, ARunNamesOnlyTheSourceOfItsMarkedLevel) {
                                 {plant.source_levels.flows(1)[1], Mark::missing, {}}};
   const FrameNumber frame{1'000'000};
   const PlantTime due = due_at(plant.destinations[0], frame);
-  Blemishes blemishes(plant);
+  Blemishes blemishes(plant, 1);
   blemishes.note({0, frame, due, Alignment::none, levels}, Mark::missing, 1);
   blemishes.survey(due, 1, [&](DestinationId) { return frame; });
   pb::Report report;
@@ -43,7 +43,9 @@ class Reporter {
   using Told = std::tuple<DestinationId, std::int64_t, std::int64_t, std::uint32_t, std::uint32_t, bool>;
   struct Replica {
     bool hears = true;
+    bool stores = true;
     std::uint64_t holds = 0;
+    pb::Grant grant;
     std::set<Told> runs;                              // that have ended
     std::map<DestinationId, std::int64_t> open_from;  // outputs that it takes to be losing frames
     std::size_t bytes = 0;
@@ -71,7 +73,7 @@ class Reporter {
   void report() {
     const PlantTime now = due_at(plant_.destinations[0], frame_);
     blemishes.survey(now, ++number_, [&](DestinationId) { return frame_; });
-    blemishes.forget(now, replicas[0].holds);
+    blemishes.forget(now);
     for (std::size_t at = 0; at < replicas.size(); ++at) {
       Replica& replica = replicas[at];
       pb::Report report;
@@ -80,6 +82,11 @@ class Reporter {
       replica.bytes += report.ByteSizeLong();
       if (!replica.hears) continue;
       replica.holds = number_;
+      pb::JournalPlace& place = *replica.grant.mutable_place();
+      place.set_journal(1);
+      if (replica.stores) place.set_stored(place.held());
+      if (report.has_page() && report.page().since() <= place.held()) place.set_held(report.page().end());
+      blemishes.on_grant(plant_.replicas[at], replica.grant);
       for (const pb::Blemish& run : report.blemishes()) {
         if (run.open()) replica.open_from.try_emplace(run.destination(), run.first_frame());
         if (run.cleared()) replica.open_from.erase(run.destination());
@@ -103,7 +110,7 @@ class Reporter {
   std::uint64_t number_ = 0;
 
  public:
-  Blemishes blemishes{plant_};
+  Blemishes blemishes{plant_, 1};
   std::array<Replica, 3> replicas;
 };
 
@@ -167,6 +174,22 @@ TEST(Blemishes, AReplicaThatRestartsIsToldAgainWhatItMayNotHaveStored) {
   node.play(50, 0);
   EXPECT_FALSE(node.replicas[0].runs.empty());
   EXPECT_EQ(node.replicas[1].runs, node.replicas[0].runs);
+}
+
+TEST(Blemishes, WhatMostReplicasHeardButCouldNotStoreIsKept) {
+  Reporter node;
+  node.replicas[1].stores = node.replicas[2].stores = false;
+  node.play(100, 0.3);
+  node.play(3'000, 0);
+  node.replicas[1] = {};
+  node.play(50, 0);
+  EXPECT_FALSE(node.replicas[0].runs.empty());
+  EXPECT_EQ(node.replicas[1].runs, node.replicas[0].runs);
+
+  node.play(500, 0);
+  node.replicas[2] = {};
+  node.play(50, 0);
+  EXPECT_TRUE(node.replicas[2].runs.empty()) << "it is kept for good";
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // The as-run log of a plant that is stopped cleanly, and started with more replicas.
-#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 
 namespace fabric::lab {
@@ -45,8 +44,7 @@ class GrownLog : public testing::Test {
   std::map<std::string, as_run::Options> logs_;
 };
 
-TEST_F(GrownLog, KnownIssueFromOneReplicaToThreeLeavesAGap) {
-  const test::KnownIssue issue("Value of: with_three");
+TEST_F(GrownLog, FromOneReplicaToThreeLeavesNoGap) {
   const auto is_whole =
       testing::AllOf(testing::HasSubstr("unheard"), testing::Not(testing::HasSubstr("missing")));
   run_with("reg1");

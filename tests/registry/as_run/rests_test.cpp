@@ -1,7 +1,6 @@
 // What the as-run log says of a time for which every replica was told to stop.
 #include "registry/as_run/rests.h"
 
-#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 
 namespace fabric::lab {
@@ -115,8 +114,7 @@ TEST_F(RestedLog, ARunOnALowDiskIsAGap) {
   for (const char* replica : kReplicas) EXPECT_THAT(all(replica), Contains("missing"));
 }
 
-TEST_F(RestedLog, KnownIssueARunThatCouldWriteNothingAtAllIsNoGap) {
-  const test::KnownIssue issue("Value of: all()");
+TEST_F(RestedLog, SoIsOneThatCouldWriteNothingAtAllThoughItsNodesKeptItsOutages) {
   stop_plant();
   for (const char* replica : kReplicas) disk(replica).set_full(true);
   start_plant();
@@ -124,7 +122,7 @@ TEST_F(RestedLog, KnownIssueARunThatCouldWriteNothingAtAllIsNoGap) {
   stop_plant();
   for (const char* replica : kReplicas) disk(replica).set_full(false);
   start_plant();
-  EXPECT_THAT(all(), Contains("missing"));
+  EXPECT_THAT(all(), testing::IsSupersetOf({"missing", "marked cam1", "clear cam1"}));
 }
 
 TEST_F(RestedLog, ItDoesNotCountTowardTheRetention) {

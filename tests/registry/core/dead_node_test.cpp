@@ -1,6 +1,5 @@
 // What a node starts on, after a take that came due while it was down has been stopped.
 #include "control/hand_over_state.pb.h"
-#include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -95,17 +94,14 @@ TEST_F(DeadNode, ButNotOneThatCameDueDuringIt) {
   expect_it_to_start_on("cam3 cam3");
 }
 
-// The node's note has yet to be synced.
-TEST_F(DeadNode, KnownIssueTheSecondOfTwoQuickCutsStaysToo) {
-  const KnownIssue issue("Actual: \"cam3 cam3\"");
+TEST_F(DeadNode, TheSecondOfTwoQuickCutsStaysToo) {
   await_cut("cam3");
   await_cut("cam2");
   lock_after_a_power_cut();
   expect_it_to_start_on("cam2 cam2");
 }
 
-TEST_F(DeadNode, KnownIssueItsCueOfAnAbsentSourceFails) {
-  const KnownIssue issue("it starts on the absent source");
+TEST_F(DeadNode, ItsCueOfAnAbsentSourceFails) {
   const std::string cue = take("cam2", 3s);
   lose("cam2", 60s);
   run(2s);
@@ -117,8 +113,7 @@ TEST_F(DeadNode, KnownIssueItsCueOfAnAbsentSourceFails) {
   EXPECT_EQ(state(cue), TakeState::failed);
 }
 
-TEST_F(DeadNode, KnownIssueItsCueFailsTooIfTheReplicasStartWithIt) {
-  const KnownIssue issue("it starts on the absent source");
+TEST_F(DeadNode, ItsCueFailsTooIfTheReplicasStartWithIt) {
   take("cam2", 3s);
   lose("cam2", 60s);
   run(2s);
@@ -129,6 +124,18 @@ TEST_F(DeadNode, KnownIssueItsCueFailsTooIfTheReplicasStartWithIt) {
   sim.start(process("out1"));
   run(6s);
   EXPECT_EQ(playing("mon1"), "cam1 cam1") << "it starts on the absent source";
+}
+
+TEST_F(DeadNode, ButItStandsIfTheEarlierSourceIsAbsentToo) {
+  const std::string cue = take("cam2", 3s);
+  run(2s);
+  for (const char* node : {"out1", "in"}) sim.kill(process(node), true);
+  run(3s);
+  sim.start(process("out1"));
+  run(5s);
+  sim.start(process("in"));
+  expect_only("cam2 cam2", {"mon1"});
+  EXPECT_EQ(state(cue), TakeState::resumed);
 }
 
 TEST_F(DeadNode, ATakeThatHadCutStaysThoughItsSourceHasSinceGone) {
@@ -201,19 +208,23 @@ TEST_F(UnheardCue, IsNotedOnceAFullDiskHasRoom) {
   bool has_room = false;
   int writes = 0;
   std::string disk;
-  AiredNote note;
-  note.open({.write = [&](const std::string& bytes, bool sync, const AiredDisk::Done& done) {
+  const auto replace = [&](std::string_view bytes, std::size_t /*room*/) {
     ++writes;
-    if (has_room && sync) disk = bytes;
-    done(has_room);
-  }});
+    if (has_room) disk = bytes;
+    return has_room;
+  };
+  Journal journal;
+  journal.open({.aside = [](const auto& work, const auto& done) { work(), done(); }, .replace = replace},
+               plant);
   const DestinationId mon1 = plant.destination_ids.at("mon1");
-  note.note(plant.destinations[mon1], agent(process("out1")).crosspoint(mon1));
+  journal.note_cuts(plant.destinations[mon1], agent(process("out1")).crosspoint(mon1));
   for (Nanos time = 0s; time < 3s; time += 10ms) {
     has_room = time >= 1s;
-    note.poll(SteadyTime{} + time);
+    journal.poll(SteadyTime{} + time, [](auto&, auto&) { return false; });
   }
-  EXPECT_EQ(disk.size(), sizeof(std::uint64_t));
+  const pb::JournalEntry kept = JournalFile::read(disk);
+  ASSERT_EQ(kept.cuts_size(), 1);
+  EXPECT_EQ(kept.cuts(0).marks_size(), 1);
   EXPECT_LE(writes, 6);
 }
 

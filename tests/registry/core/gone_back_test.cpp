@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "registry/evidence/sittings.h"
-#include "tests/known_issue.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {
@@ -142,14 +141,42 @@ TEST_F(GoneBack, ANodeThatHearsButHasYetToBeHeardIsGivenNothing) {
   expect_recovery();
 }
 
-TEST_F(GoneBack, KnownIssueANodeThatRestartsWithThemAirsItsOldRoute) {
-  const KnownIssue issue("the take is lost");
+TEST_F(GoneBack, ANodeThatRestartsWithThemKeepsItsRoute) {
   copy_disks();
   ASSERT_EQ(take("mon1", "cam3")->outcome, Outcome::accepted);
   sim.kill(process("out1"), true);
   restart_replicas(true);
   start();
   EXPECT_EQ(playing("mon1"), "cam3 cam3") << "the take is lost";
+}
+
+// The parameter says whether the registry is recovered before the node is back.
+class OnlyTheNodesDisk : public GoneBack, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(RecoveredFirst, OnlyTheNodesDisk, testing::Bool());
+
+TEST_P(OnlyTheNodesDisk, HasItsRouteItsLockAndItsCue) {
+  copy_disks();
+  take("far1", "cam2");
+  take("mon1", "cam3");
+  submit({.id = "lock", .who = "ada", .routes = {route("mon1", "cam3")}, .intent = ask::Lock{"on air"}});
+  submit({.id = "cue", .frame = frame_in(16s), .routes = {route("mon2", "cam2")}});
+  run(300ms);
+  sim.kill(process("out1"), true);
+  restart_replicas(true);
+  const auto recover = [&] {
+    on(follower(),
+       [this, id = follower()](LocalTime now) { registry(id).start_epoch(now, nullptr, [](bool) {}); });
+    run(4s);
+  };
+  if (GetParam()) recover();
+  sim.start(process("out1"));
+  for (int looks = 0; looks < 500; ++looks, run(10ms))
+    ASSERT_THAT(playing("mon1"), testing::AnyOf("", "cam3 cam3"));
+  if (!GetParam()) recover();
+  run(5s);
+  EXPECT_EQ(playing("mon1") + ", " + playing("mon2"), "cam3 cam3, cam2 cam2");
+  EXPECT_THAT(take("mon1", "cam4")->routes.at(0).reason, HasSubstr("locked by ada"));
 }
 
 TEST_F(GoneBack, RestartsThatLoseNothingEstrangeNobody) {

@@ -385,8 +385,7 @@ TEST_F(SetBack, ASettingThatOnlyTheRegistrysWrongDatePassedKeepsItsTime) {
   });
 }
 
-TEST_F(SetBack, KnownIssueSoItDoesIfTheLeaderSeesThatDatePutRight) {
-  const KnownIssue issue("its time has changed");
+TEST_F(SetBack, SoItDoesIfTheLeaderSeesThatDatePutRight) {
   expect_a_later_setting_to_keep_its_time([&] {
     reboot_fast_without_the_node();
     sim.start(process("border"));
@@ -464,8 +463,7 @@ TEST_F(SetBack, ACancelLeavesATakeThatCutBeforeThePowerWent) {
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
-TEST_F(SetBack, KnownIssueACancelLeavesItThoughItsSalvoHadAThirdPartysTake) {
-  const KnownIssue issue("it starts on the earlier source");
+TEST_F(SetBack, ACancelLeavesItThoughItsSalvoHadAThirdPartysTake) {
   int status = 0;
   for (const auto& [kind, id, parent] : {std::tuple(nmos::Kind::node, "node", ""),
                                          {nmos::Kind::device, "box", "node"},
@@ -491,7 +489,7 @@ TEST_F(SetBack, KnownIssueACancelLeavesItThoughItsSalvoHadAThirdPartysTake) {
   cut_unheard("cam2");
   ASSERT_EQ(playing("mon1"), "cam2 cam2");
   come_back_without_the_node();
-  cancel("both");
+  EXPECT_EQ(cancel("both")->routes.at(1).state, TakeState::cancelled);
   sim.start(process("out1"));
   run(6s);
   EXPECT_EQ(playing("mon1"), "cam2 cam2") << "it starts on the earlier source";
@@ -545,8 +543,7 @@ TEST_F(HalfMinuteSetBack, ARecoveryDoesNotCancelACueThatIsOnAir) {
   expect_a_recovery_to_leave_a_cue(30s, 35s);
 }
 
-TEST_F(HalfMinuteSetBack, KnownIssueALockLeavesACueThatCutUnheard) {
-  const KnownIssue issue("it starts on the earlier source");
+TEST_F(HalfMinuteSetBack, ALockLeavesACueThatCutUnheard) {
   submit({.id = "cue", .frame = frame_in(30s + 35s), .routes = {route("mon1", "cam2")}});
   run(34s);
   lock_after_a_power_cut();
@@ -752,10 +749,7 @@ TEST_P(ShortSetBack, SoItDoesIfTheCueHadWaitedLongerThanTheJump) {
   expect_a_start_on_the_cue_that_came_due();
 }
 
-TEST_P(ShortSetBack, KnownIssueAndIfTheReplicasRestartedMeanwhile) {
-  const KnownIssue issue("cam1 cam1");
-  expect_a_start_on_the_cue_that_came_due(true);
-}
+TEST_P(ShortSetBack, AndIfTheReplicasRestartedMeanwhile) { expect_a_start_on_the_cue_that_came_due(true); }
 
 TEST_P(SetBackBy, ATakeThatADeadNodeMissedStaysBehindTheCueBeforeIt) {
   withhold_pushes();

@@ -1,7 +1,6 @@
 // A spare input is only a place, so what remembers one must not air another stream that it has been given.
 #include <gmock/gmock.h>
 
-#include "tests/known_issue.h"
 #include "tests/registry/core/spare_rig.h"
 
 namespace fabric::test {
@@ -151,10 +150,7 @@ TEST_F(DescribedSalvo, KeepsItsStreamIfItIsDescribedAnew) {
   expect_it_to_keep_its_stream_once_it_is("second half");
 }
 
-TEST_F(DescribedSalvo, KnownIssueKeepsItIfItsDescriptionIsCleared) {
-  const KnownIssue issue("it airs the other stream");
-  expect_it_to_keep_its_stream_once_it_is("");
-}
+TEST_F(DescribedSalvo, KeepsItIfItsDescriptionIsCleared) { expect_it_to_keep_its_stream_once_it_is(""); }
 
 TEST_F(SpareStreams, ATakeCutsOnNothingThatWasCapturedBeforeItsNewStream) {
   leave("mon1");

@@ -1,14 +1,14 @@
-// The file in which a node notes the takes that it has aired.
+// The file of a node's journal.
 #pragma once
 
 #include <filesystem>
 
 #include "base/io/io.h"
-#include "node/agent/aired_disk.h"
+#include "node/agent/journal_disk.h"
 
 namespace fabric::launch {
 
 // A failure is logged once, and stops nothing: the node must play.
-AiredDisk aired_disk(const std::filesystem::path& file, std::string found, Io& io);
+JournalDisk journal_disk(const std::filesystem::path& dir, const std::string& node, Io& io);
 
 }  // namespace fabric::launch
