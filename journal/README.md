@@ -77,6 +77,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Each node's account in the as-run log](as-run-accounts.md)
 - [Announcing an epoch](announcing-an-epoch.md)
 - [Noting aired takes on a node's disk](noting-aired-takes.md)
+- [A node's journal, and periods of the plant's time](nodes-journal.md)
 - [Stopping an all-or-nothing salvo, and what else a lock met](stopping-whole.md)
 - [A saved salvo meets a lock](yielding-to-locks.md)
 - [A level that the source lacks](lacking-levels.md)

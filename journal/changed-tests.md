@@ -1215,3 +1215,7 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `Lanes.cmake` | A sanitized plant has 6 CPUs for 3, which is kinder. Release lanes are unchanged. |
 | `.ci/run` | Every suite still runs once in release, since its two stages take `simulated` and all the rest. The sanitizers' stage is split into `glue` and `unit`, with the same tests. A pause of 20 s comes first, and the summary now names skipped tests. |
 | `SharedPort.Limit*`, `NextGuest` and the renamed sender | The limit's case now demands silence, in `GuestsInTurn`. What is left of it, on one stated host, is a known issue. The others follow a documented change: a guest on the last one's host plays only with a `source_ip`, so they state one. The renamed sender must also stay silent without it. |
+| Eleven known issues of `DeadNode`, `SetBack`, `GoneBack`, `DescribedSalvo`, `RestedLog` and `GrownLog` | They are ordinary tests, and two demand more. A new known issue has the cut whose sync the power cut overtakes. |
+| `Gallery.APressThatLostItsQuorum*` | It is ordinary, and demands the reason too. Its request now says that it is a panel's, as a real press does. |
+| `Blemishes`, `UnheardCue.IsNotedOnce*` | They follow the new interfaces, with the same demands. Their replicas acknowledge numbers, and not reports. |
+| `cli.HandOver`'s stalled disk | The journal exists from the start, so the pipe takes its place, and stalls the open and not the write. It expects the same failure. |

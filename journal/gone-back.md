@@ -37,4 +37,4 @@ the take that is measured. So a replica that has had a quorum throughout, and ha
 
 - Only nodes that had a lost change are refused. Refusing every take would let one stray node stop the plant. So a lost lock
   on another node's destination is not enforced, and if nothing lost ever reached a node, nobody can notice.
-- A node that restarts before [its holdings are copied](bugs/old-disks-drop-a-lock.md) has no evidence left, and starts on the old routes.
+- A node that restarts before [its holdings are copied](bugs/old-disks-drop-a-lock.md) has the evidence in [its journal](nodes-journal.md).

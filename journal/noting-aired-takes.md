@@ -1,5 +1,7 @@
 # Noting aired takes on a node's disk
 
+[The journal](nodes-journal.md) has since taken this note in.
+
 A node that starts must tell a take that it had cut from one that it missed, if a lock has since met that take, or the time has gone back. The log knows only what it heard before it went down.
 
 | Option | Against |
@@ -7,7 +9,7 @@ A node that starts must tell a take that it had cut from one that it missed, if 
 | Guess by the time | That [aired takes through locks](bugs/dead-nodes-take-airs-through-a-lock.md). |
 | Read the output ring | It is in memory, and names no take. |
 | Sync a note before each cut | A cut would wait for a disk. |
-| Keep the node's whole timelines | Far more to write. It would also outlast the loss of every replica's disk (`GoneBack.KnownIssue`), but a plant could no longer be reset by emptying those. |
+| Keep the node's whole timelines | Far more to write. It would also outlast the loss of every replica's disk, but a plant could no longer be reset by emptying those. |
 | **Note each cut just after it** | A power cut before the sync still loses it. |
 
 The file holds eight bytes for each take, a digest of its salvo, frame and destination. Each is true by itself, so the file needs no checksum or rename, and an old copy does no harm.

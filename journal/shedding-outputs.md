@@ -58,7 +58,7 @@ A node under pressure sheds a whole priority in 2 s, so one that has been presse
 **A take to a shed output cuts without media.** To let it miss would split its salvo and feed the rescheduler. New ones are refused, since they would cut to black.
 
 **The summary is a run that stays open.** Holding back `told_through` would have made the node `unheard`. An open run never calls a lost frame clear, and the runs that follow give the same lines as a calm node's.
-Ended runs are numbered in the node's `OutageJournal`, which each replica reads from its own place. The numbers are not on the wire or on disk, so replicas still infer gaps from the nodes' accounts.
+Ended runs are numbered in the node's `OutageJournal`, which each replica reads from its own place. The numbers are [on the wire and on disk](nodes-journal.md).
 
 **The feedback between machines was the hurry.** A starved machine's links measure longer, so its routes lost slack and were hurried, which woke every process back to each source.
 And each new measurement anywhere made every hurry fresh, which is answered at once along its path. Where slots would miss the frame the hurry stays, which is why a starved venue still triples the sends.

@@ -6,4 +6,4 @@ Found by a model that tested the operator's tools on real processes.
 
 **Cause.** A time is a rest only if most of the present replicas have files that noted the stop.
 
-**Still open.** No fix was tried. The as-run file does not say who the replicas were, so two new ones look like two that served and then lost their files, where `missing` is right. `GrownLog.KnownIssueFromOneReplicaToThreeLeavesAGap` shows it.
+**Fix.** Two new replicas looked like two that had served and lost their files. A clean stop now notes who the replicas were, and most of those must lack the time. Each new one must be heard, since it may cover it. Test: `GrownLog`.

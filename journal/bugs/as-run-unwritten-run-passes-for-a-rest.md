@@ -10,4 +10,4 @@ Found by a model that tested the operator's tools on real processes.
 
 **Test.** `RestedLog.ARunOnALowDiskIsAGap` failed before.
 
-**Still open.** A file that takes no write at all keeps the note: `RestedLog.KnownIssueARunThatCouldWriteNothingAtAllIsNoGap`. Only the registry's own log then shows that it served. A rule that looks there for an entry in the rest was not tried. It must tell those from the entries that the present run makes before it watches, and a snapshot may have replaced them.
+**A file that takes no write at all** keeps the note. Nodes now keep their outages in [the journal](../nodes-journal.md) until those are stored, and a start among them shows that the registry served: `RestedLog.SoIsOne*`.

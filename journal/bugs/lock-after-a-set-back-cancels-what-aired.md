@@ -17,7 +17,7 @@ The node's note of what aired marks withdrawals too, so one that had aired is `u
 `StrandedTakes::may_have_aired` now decides all three. The leader makes such a cancel `near`, and lists such a cue as `closing` in the lock's `heard`, which no earlier entry does.
 No part of a whole salvo is brought forward while it waits. The tests are `SetBack.ALockLeavesSuchACueToo`, `ACancelLeaves*` and `WholeSalvoSetBack`.
 
-**What is left.** If the jump is shorter than the cue had waited, and no replica saw its frame come, nothing in the registry shows that the time went back past it: `HalfMinuteSetBack.KnownIssue*`.
-Only the node knows, and by then the take is withdrawn. A cancel of a salvo with a third party's take is also as before (`SetBack.KnownIssueACancel*`), since one that is `near` would leave that take to cut. To stop that one alone would need a new field in the cancel's entry.
+**A jump that is shorter than the cue had waited** leaves no trace in the log's dates. [Periods](../nodes-journal.md#periods) now show that there may have been one.
+A cancel that is `near` would leave a third party's take to cut, so that of such a salvo is near only for the nodes.
 
 **Rejected.** Closing every cue whose node is away. No cancel could then be confirmed while a node is down.

@@ -10,7 +10,6 @@ Found on real processes by a model that checked its record of requests against t
 That took a missing mark for proof that the take had not aired. A node that [had lost its note](aired-cue-fails-after-a-hand-over.md) went back to the earlier source for good, and the cue was on record as `failed`, which is worse than black.
 It also compared each take with the timeline's base, and not with the take before, so it missed the second of two cues.
 
-**Untried.** Have the node report whether its note is whole up to the take's frame, and mark the take only then. A power cut can lose the last 0.2 s of the note.
-A node that has just started reports its own sources as absent, and a replica that has just started knows of none, so neither may count.
+**Fix.** The node judges by its own media, and only a take that [the journal](../nodes-journal.md) shows it to have held and not aired. A lost journal shows nothing.
 
-**Tests.** `registry.DeadNode.KnownIssueItsCue*` show the bug. A fix must keep `ATakeThatHadCutStaysThoughItsSourceHasSinceGone` and `UnheardCue.*` passing.
+**Tests.** `registry.DeadNode.ItsCue*`, `ButItStands*` and `UnheardCue.*`.

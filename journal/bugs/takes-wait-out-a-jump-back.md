@@ -44,7 +44,7 @@ Reading the code showed one more. A replica that had seen a jump, and took the l
 **What that broke.** A third model rebooted the registry's hall with a date an hour fast, put it right, and then restarted a studio's node with the replicas. A cue aired 30 minutes early: the log's dates said that it had come due.
 They cannot show a jump forward. A node now starts on such a cue only if that was itself asked for at a time that is still to come: `SetBack.ACueThatOnlyTheRegistrysWrongDate*`.
 Storing that the node had run since was rejected, since a node that was down throughout would still air it early. A jump that is shorter than the cue's wait was open again.
-A replica now also vouches for a cue whose whole wait it has run through, with no jump against its steady clock. One that has restarted meanwhile cannot: `ShortSetBack.KnownIssue`.
+A replica then vouched for a cue whose whole wait it had run through, which one that had restarted could not. [Periods](../nodes-journal.md#periods) have replaced that.
 
-Settings have the same rule if only the log shows the jump. If the leader sees it, any that the old time had passed comes into force: `SetBack.KnownIssue*`.
+Settings have the same rule if only the log shows the jump. If the leader sees it, any that the old time had passed comes into force, unless it is from before the plant left the time that it is back on.
 The rule was not applied there, since a setting that had waited longer than the jump, and was rightly in force, would lapse. Nor does the leader's steady clock help, since a leader that restarted after such a setting came due sees the same in both cases.

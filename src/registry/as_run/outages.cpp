@@ -137,9 +137,11 @@ void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Re
                    told.sources());
       } else if (told.frames() > 0) {
         note_run(node, *output, told);
+      } else if (list == &report.recalled()) {
+        // Its line would end the node's `unheard`, and nothing says when that run stopped.
+        recalled_starts_.insert(epoch_ns(due_by(*output, told.first_frame(), told.first_offset())));
       } else {
         add_routed(add(Item::STARTED, node, *output, told, ""), *output, told.sources());
-        if (list == &report.recalled()) recalled_starts_.insert(out_.back().time());
       }
     }
   }

@@ -1,0 +1,57 @@
+# A node's journal, and periods of the plant's time
+
+## Problem
+
+Seven known issues of wrong media came of guessing what a node had aired, or how far the time had got. A node's disk had only [eight bytes for each cut](noting-aired-takes.md).
+Its outages were in memory, and were dropped 5 s after the replicas had *heard* them, whether or not they could write.
+
+## The journal
+
+`DIR/aired/NODE` is a row of numbered entries with checksums. Each has what changed: timelines with their locks, settings, salvos' headings, cuts, and the entries of the `OutageJournal`.
+The thread that plays out only encodes changes, 2,000 takes at a time. Another thread folds them, appends over zeros, and writes the sum afresh when those run out or a write has failed.
+
+| It records | So that | Test |
+|---|---|---|
+| timelines, and how far the node had followed the log | a node starts from them if the log has lost that position | `GoneBack`, `OnlyTheNodesDisk` |
+| which takes it held, and which aired | a cue that came due while it was down must still find its media | `DeadNode.ItsCue*` |
+| starts, stops and lost frames, until most replicas have stored them | they outlast a restart, and replicas' full disks | `NodesJournal`, `RestedLog` |
+
+**When to start from it.**
+
+| Option | Against |
+|---|---|
+| at once | It would air routes that a lock, cancel or restore has changed since. |
+| whenever the registry is of another life | A plant could not be reset by emptying the replicas' folders. |
+| **when a replica with a quorum says that the position is lost** | Replicas that all return empty still give a node that restarts its first routes. |
+
+The journal then comes in as a push, and the node is estranged or adopted like one that had run throughout. Until the replica can tell, it sends the node nothing.
+
+**A cue on trial.** The node starts on it, and reports nothing of it until its media comes. If after a second only the earlier sources have come, it misses, and fails as any take does.
+Starting on the earlier sources and cutting later would air them in the common case. The cost is that after a power cut, such a cue fails if its source boots over a second later than both its node and the earlier source.
+
+**Syncs.** A cut was synced at most every 200 ms. Now the node rests for nine times as long as the last sync took, and 200 ms at most. A cut in that window is still lost with the power: `DeadNode.KnownIssue`.
+Only a cut that waited for the disk could close it.
+
+**Numbers on the wire.** A report's page has its numbers, and each grant says up to which the replica holds them, and has stored them. That replaced the node's list of unanswered pages, its guess that
+silent replicas had died before writing, and a second list for starts and stops.
+
+**Wrong guess.** A recalled start was first entered as `started`. `TroubledLog` showed that this ended the node's `unheard`, though that run had died unheard. It now only shows that the registry served.
+
+## Periods
+
+The log's dates cannot show a jump forward, nor one back that is shorter than the wait between two entries. But each clock knows when its time was founded.
+An entry now states that when it has changed, or that its leader has seen the time leap. Either opens a period, as does a date that goes back.
+
+| Question | Was | Is |
+|---|---|---|
+| Did a dead node's cue come due before the jump? | a replica's memory of having run through its wait | its own period reached its frame |
+| May a far cue have aired? | only if some date showed a jump | also if it is of an earlier period, until its node is heard |
+| Did a setting come due, or only a wrong date pass it? | unknown | it keeps its time if the plant is back on the time that it was made in |
+
+The second has a price. After the whole plant has restarted, a cancel of an older cue is `unknown` while its node stays away. The cue does not air.
+
+## What is not done
+
+The as-run log is not a plain copy of the journals. Five of its known issues are of outputs that a change of file moves or drops while their node is dead, of which no node has any word.
+They need the as-run file to record which outputs the plant had, under a time that every replica agrees on. The snapshot does not keep when its catalog was made, and that would be the first step.
+Accounts, silences and rests also remain, since they say when nobody heard a node, and since earlier releases' files need them to give the same lines. So the folders grew.
