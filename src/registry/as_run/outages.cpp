@@ -149,6 +149,8 @@ void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Re
 
 void Outages::on_moves(Moves moves) {
   for (const auto& [id, item] : moves.removed) out_.push_back(item);
+  std::ranges::move(std::exchange(moves.unheard, {}), std::back_inserter(out_));
+  if (moves.roll) out_.push_back(*std::exchange(moves.roll, std::nullopt));
   moved_.push_back({std::move(moves), evidence_.clock().now()});
 }
 
@@ -264,8 +266,7 @@ void Outages::note_silence(const std::string& node, const Stretch& ended) {
   const bool is_in_plant = found != plant_.process_ids.end();
   if (is_in_plant) {
     for (const DestinationId id : plant_.processes[found->second].destinations) {
-      // Unless the node is back, this is the only line that can say that a new output does not play.
-      if (hearing_.contains(node) && was_added_after(plant_.destinations[id].name, time)) continue;
+      if (was_added_after(plant_.destinations[id].name, time)) continue;
       const bool is_wanted =
           id < state_.destinations() &&
           is_routed(wanted_at(state_.timeline(id), first_due(plant_.destinations[id], time)));

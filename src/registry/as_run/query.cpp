@@ -3,6 +3,7 @@
 #include <unordered_set>
 
 #include "registry/as_run/doubles.h"
+#include "registry/as_run/rolls.h"
 #include "registry/as_run/silences.h"
 #include "registry/as_run/takes.h"
 #include "registry/as_run/under_way.h"
@@ -101,7 +102,8 @@ class Inquiry {
   }
 
   bool is_shown(const Item& item) const {
-    return question_.is_destination(item.destination()) && silences_.shows(item);
+    return item.kind() != Item::ROLL && question_.is_destination(item.destination()) &&
+           silences_.shows(item) && !rolls_.is_repeated(item);
   }
 
   Items under_way() {
@@ -144,7 +146,9 @@ class Inquiry {
       is_sound = false;
     }
     if (!is_sound) unreadable_ += span_of(second_of(since_));
-    return outages.first_items();
+    Items first = outages.first_items();
+    rolls_.drop_ended(first, epoch_ns(since_));
+    return first;
   }
 
   Items read(const Found& found) {
@@ -279,6 +283,7 @@ class Inquiry {
   Nearest ahead_{false, question_};
   std::unordered_set<std::string_view> open_;  // salvos' ids
   PlayedNearby played_{*view_.storage, terms()};
+  Rolls rolls_{*view_.storage, view_.waiting};
   Spans unreadable_;
 };
 

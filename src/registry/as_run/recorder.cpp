@@ -33,7 +33,7 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
 
 void Recorder::expect_entry(const pb::Entry& entry, registry::State& before) {
   if (entry.has_catalog()) expected_moves_.reset();  // that epoch was given up
-  if (Removals::may_come_of(entry) && before.destinations() > 0) removals_.emplace(entry, before);
+  if (Removals::may_come_of(entry)) removals_.emplace(entry, before);
 }
 
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.

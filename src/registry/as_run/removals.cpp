@@ -3,6 +3,7 @@
 #include "control/codec.h"
 #include "control/source_name.h"
 #include "plant/record.h"
+#include "registry/as_run/rolls.h"
 #include "registry/as_run/takes.h"
 
 namespace fabric::as_run {
@@ -42,6 +43,23 @@ std::set<std::string> added_to(const registry::Catalog& before, const registry::
   return added;
 }
 
+Items silences_of(const Moves& moves, const registry::State& after) {
+  Items items;
+  for (int id = 0; !moves.added.empty() && id < after.catalog().destinations_size(); ++id) {
+    const auto [name, node] = output_of(after.catalog(), id);
+    if (!moves.added.contains(std::string(name)) || !has_aired_source(after.timeline(id))) continue;
+    Item& item = items.emplace_back();
+    item.set_kind(Item::UNHEARD);
+    item.set_by_restart(true);
+    item.set_time(epoch_ns(moves.made));
+    item.set_destination(std::string(name));
+    item.set_node(std::string(node));
+    item.set_reason("the plant was started with a file that has it on a node which is not heard");
+    item.add_lines();
+  }
+  return items;
+}
+
 }  // namespace
 
 // Up to format 3, each replica filed a removal by its own clock. A replay would now enter it a second time.
@@ -53,6 +71,7 @@ bool Removals::may_come_of(const pb::Entry& entry) {
 
 Removals::Removals(const pb::Entry& entry, registry::State& before)
     : is_restart_(entry.has_catalog()),
+      has_roll_(entry.format() > 5),
       made_(decode_time(std::max(entry.made(), entry.salvo().result().asked()))),
       catalog_(before.shared_catalog()),
       timelines_(before.freeze_timelines()) {}
@@ -72,9 +91,12 @@ std::vector<bool> Removals::ended_in(const registry::State& after) const {
 
 Moves Removals::moves(const registry::State& after) const {
   Moves moves{.made = made_};
+  if (has_roll_) moves.roll = roll_of(after, made_, is_restart_);
+  if (catalog_->destinations_size() == 0) return moves;
   if (is_restart_) moves.added = added_to(*catalog_, after.catalog());
   // A restart begins at the first edition. This log has only missed the entries that led to a later one.
   if (is_restart_ && !after.catalog().edition().empty()) return moves;
+  if (has_roll_) moves.unheard = silences_of(moves, after);
   const std::size_t edition = is_restart_ ? 0 : digests_in(after.catalog().edition()).size() - 1;
   const std::vector<bool> ended = ended_in(after);
   const TakeNames names(catalog_);

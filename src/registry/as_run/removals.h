@@ -17,6 +17,8 @@ struct Moves {
   PlantTime made;
   std::map<DestinationId, Item> removed;  // by their ids before
   std::set<std::string> added;            // by a restart
+  Items unheard;                          // those of them that are routed, in case their nodes are dead
+  std::optional<Item> roll;
 };
 
 class Removals {
@@ -31,6 +33,7 @@ class Removals {
   std::vector<bool> ended_in(const registry::State& after) const;  // by their ids before
 
   bool is_restart_;  // with another file
+  bool has_roll_;    // earlier releases made none
   PlantTime made_;
   std::shared_ptr<const registry::Catalog> catalog_;
   registry::Timelines timelines_;

@@ -3,6 +3,20 @@
 #include "registry/as_run/timing.h"
 
 namespace fabric::as_run {
+namespace {
+
+// Whether a node had been heard before a restart, and was not as the others started. One that never was has
+// lines of its own.
+bool was_left_behind(const Account& account, std::int64_t restart) {
+  const auto is_before = [&](const Stretch& each) { return each.from < restart; };
+  const auto is_with_it = [&](const Stretch& each) {
+    return each.through >= restart && each.from < restart + kEagerFor.count();
+  };
+  return std::ranges::any_of(account.stretches(), is_before) &&
+         std::ranges::none_of(account.stretches(), is_with_it);
+}
+
+}  // namespace
 
 Silences::Silences(const Accounts& accounts, const Spans& watched) {
   for (const auto& [node, account] : accounts) nodes_[node] = edges_of(account, watched);
@@ -71,6 +85,7 @@ bool Silences::shows(const Item& item) const {
   if (item.kind() != Item::UNHEARD && item.kind() != Item::HEARD) return true;
   if (found == nodes_.end()) return false;
   const Edges& edges = found->second;
+  if (item.by_restart()) return was_left_behind(edges.account, item.time());
   if (boost::icl::contains(edges.inexact, item.time())) return !item.with_start();
   if (item.kind() == Item::UNHEARD) return edges.unheard.contains(item.time());
   const auto back = edges.heard.find(item.time());

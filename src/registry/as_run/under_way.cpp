@@ -102,7 +102,9 @@ void UnderWay::add(Item item) {
   item.clear_began();
   if (item.time() >= at_) return;
   if (item.kind() != Item::UNHEARD && item.kind() != Item::HEARD) keep_latest(runs_[output]);
-  if (item.kind() == Item::REMOVED || (item.kind() == Item::UNHEARD && item.time() == last_word))
+  if (item.kind() == Item::REMOVED ||
+      (item.kind() == Item::UNHEARD &&
+       (item.time() == last_word || (item.by_restart() && item.time() > last_word))))
     keep_latest(silences_[output]);
 }
 

@@ -71,13 +71,15 @@ Salvage salvage(Context& context, const Restored* restored) {
     entry.mutable_catalog()->set_keeps_frames(true);
     entry.mutable_catalog()->set_splits_no_cue(true);
     entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
-    std::optional<as_run::Removals> removals;
-    if (state.destinations() > 0) removals.emplace(entry, state);
+    const as_run::Removals removals(entry, state);
     state.apply(entry);
-    if (removals) salvaged.moves = removals->moves(state);
+    salvaged.moves = removals.moves(state);
     // A registry has served this file already, so the removals were entered then, and not now.
     const auto has_routes = [](const auto& each) { return each.second.has_routes(); };
-    if (removals && std::ranges::any_of(context.gleanings.all(), has_routes)) salvaged.moves->removed.clear();
+    if (std::ranges::any_of(context.gleanings.all(), has_routes)) {
+      salvaged.moves->removed.clear();
+      salvaged.moves->unheard.clear();
+    }
   }
   for (const ProcessId id : present(context.plant.processes)) {
     const Process& process = context.plant.processes[id];

@@ -1,5 +1,6 @@
 // What a node starts on, after a take that came due while it was down has been stopped.
 #include "control/hand_over_state.pb.h"
+#include "tests/known_issue.h"
 #include "tests/registry/core/life.h"
 
 namespace fabric::test {
@@ -98,6 +99,16 @@ TEST_F(DeadNode, TheSecondOfTwoQuickCutsStaysToo) {
   await_cut("cam3");
   await_cut("cam2");
   lock_after_a_power_cut();
+  expect_it_to_start_on("cam2 cam2");
+}
+
+TEST_F(DeadNode, KnownIssueSoDoesOneWhoseSyncThePowerCutOvertakes) {
+  const KnownIssue issue("Actual: \"cam3 cam3\"");
+  await_cut("cam3");
+  const std::string synced = sim.aired(process("out1"));
+  await_cut("cam2");
+  lock_after_a_power_cut();
+  sim.aired(process("out1")) = synced;
   expect_it_to_start_on("cam2 cam2");
 }
 

@@ -154,14 +154,40 @@ TEST_F(OtherFile, AnOutputThatItAddsIsNotUnheardBeforehand) {
   EXPECT_THAT(logged("mon1", since), Contains("unheard"));
 }
 
-TEST_F(OtherFile, KnownIssueAnOutputThatItPutsOnADeadNodeIsNotUnheard) {
-  const KnownIssue issue(R"(Value of: logged("mon0", now()))");
+TEST_F(OtherFile, AnOutputThatItPutsOnADeadNodeIsUnheard) {
   keep_as_run();
   lose("out1");
   stop_for({kMoreMonitors});
   start_without("out1");
   ASSERT_THAT(logged("mon1", now()), ElementsAre("unheard"));
   EXPECT_THAT(logged("mon0", now()), ElementsAre("unheard"));
+}
+
+TEST_F(OtherFile, FromItsOwnTimeIfThatNodeDiedInTheStop) {
+  keep_as_run();
+  const std::string since = now();
+  run(2s);
+  stop_for({kMoreMonitors});
+  start_without("out1");
+  const json::value added = get("/api/v1/as-run?all=true&destination=mon0&since=" + since).at(0);
+  EXPECT_THAT(serialize(added), HasSubstr("was started with a file"));
+  sim.start(process("out1"));
+  run(10s);
+  std::vector<std::string> results = logged("mon0", since);
+  results.resize(2);
+  EXPECT_THAT(results, ElementsAre("unheard", "started"));
+  EXPECT_THAT(logged("mon0", now()), IsEmpty());
+}
+
+TEST_F(OtherFile, AnOutputThatItDropsTwiceIsRemovedTwice) {
+  keep_as_run();
+  for (int round = 0; round < 2; ++round) {
+    restart_with({kFewerMonitors});
+    run(5s);
+    restart_with({});
+    run(5s);
+  }
+  EXPECT_EQ(std::ranges::count(logged("mon1", "0:0"), "removed"), 2);
 }
 
 TEST_F(OtherFile, AnIdleOutputThatItMovesOffADeadNodeIsInNoLaterOutage) {
@@ -285,8 +311,7 @@ class LostChange : public OtherFile {
   }
 };
 
-TEST_F(LostChange, KnownIssueAnIdleOutputStaysUnheard) {
-  const KnownIssue issue("Value of: of_the_idle_output");
+TEST_F(LostChange, AnIdleOutputDoesNotStayUnheard) {
   await(take(leader(), "mon2", "cam4"));
   run(3s);
   lose("out1");
@@ -299,8 +324,7 @@ TEST_F(LostChange, KnownIssueAnIdleOutputStaysUnheard) {
   EXPECT_THAT(of_the_idle_output, testing::Not(Contains("unheard")));
 }
 
-TEST_F(LostChange, KnownIssueADroppedOutputStaysMarked) {
-  const KnownIssue issue("Value of: of_the_dropped_output");
+TEST_F(LostChange, ADroppedOutputDoesNotStayMarked) {
   lose("in");
   sim.kill(process("reg3"), false);
   run(3s);
@@ -310,8 +334,7 @@ TEST_F(LostChange, KnownIssueADroppedOutputStaysMarked) {
   EXPECT_THAT(of_the_dropped_output, testing::Not(Contains("marked")));
 }
 
-TEST_F(OtherFile, KnownIssueReplicasFromOlderDisksLogItsRemovalsAgain) {
-  const KnownIssue issue("Value of: after_their_return");
+TEST_F(OtherFile, ReplicasFromOlderDisksDoNotLogItsRemovalsAgain) {
   keep_as_run();
   stop_for({kFewerMonitors});
   std::map<ProcessId, std::remove_cvref_t<decltype(sim.disk(0))>> old;
@@ -348,8 +371,7 @@ TEST_F(DroppedUnseen, ItIsInNoLaterOutage) {
   EXPECT_THAT(logged("mon2", now()), ElementsAre("unheard"));
 }
 
-TEST_F(DroppedUnseen, KnownIssueItIsUnheardUntilTheLatestGap) {
-  const KnownIssue issue("Value of: after_the_next_gap");
+TEST_F(DroppedUnseen, NorInOneThatALaterGapFollows) {
   const std::string since = now();
   run(5s);
   stop();
