@@ -1219,3 +1219,5 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `Gallery.APressThatLostItsQuorum*` | It is ordinary, and demands the reason too. Its request now says that it is a panel's, as a real press does. |
 | `Blemishes`, `UnheardCue.IsNotedOnce*` | They follow the new interfaces, with the same demands. Their replicas acknowledge numbers, and not reports. |
 | `cli.HandOver`'s stalled disk | The journal exists from the start, so the pipe takes its place, and stalls the open and not the write. It expects the same failure. |
+| Five known issues of `OtherFile`, `LostChange` and `DroppedUnseen` | They are ordinary tests, with the same assertions. |
+| `RecoveryWithoutANode.ItGetsTheRecoveredRouteIfItHasRestarted` | It demanded that a restart lose an acknowledged take. It now does so only on an empty disk, and a new test demands that the take is kept otherwise. |

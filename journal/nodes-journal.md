@@ -50,8 +50,18 @@ An entry now states that when it has changed, or that its leader has seen the ti
 
 The second has a price. After the whole plant has restarted, a cancel of an older cue is `unknown` while its node stays away. The cue does not air.
 
+## Rolls
+
+No node has any word of an output that a change of file drops while that node is dead. So each entry that changes the file also gives the as-run log a *roll* of the outputs, which ends the outages of those that it lacks.
+
+| Option | Against |
+|---|---|
+| keep the outputs in the ledger, and file the difference | It is written whole every second, and each replica would notice at another time. |
+| a reminder of each silence every minute, as for runs | 9,000 items a minute while a plant is down, and an answer that is wrong for up to a minute. |
+| **an item from the entry** | A recovery's is only in memory until it is written: `OtherFile.KnownIssueARestart`. |
+
 ## What is not done
 
-The as-run log is not a plain copy of the journals. Five of its known issues are of outputs that a change of file moves or drops while their node is dead, of which no node has any word.
-They need the as-run file to record which outputs the plant had, under a time that every replica agrees on. The snapshot does not keep when its catalog was made, and that would be the first step.
-Accounts, silences and rests also remain, since they say when nobody heard a node, and since earlier releases' files need them to give the same lines. So the folders grew.
+The as-run log is not a plain copy of the journals, and a gap is still a time and not a missing number. Accounts, silences and rests say when nobody heard a node, which no journal knows,
+and earlier releases' files need them and the search for removals to give the same lines. So the folders grew. To shrink them, convert those files once as they open.
+A node that is cut off, and restarts under another file, drops its untold outages, since their ids no longer hold. That time is `unheard`.

@@ -10,6 +10,6 @@ Found by a model that tested the operator's tools on real processes, and had wri
 
 **Wrong guess.** That such a restart always leaves a gap. One of under 2 s does not.
 
-**Still open.** Without the line, nothing says in which gap it left, so it is `unheard` until the latest. Ending it at the first would hide a real outage of a node that was dead through two gaps. If the restart was that quick, and another node had started since the last word, an export that begins between the two lacks the opening line. Each replica could file a line when it notices, but each would give another time.
+**Without the line,** nothing said in which gap it left, so it was `unheard` until the latest. A [roll](../nodes-journal.md#rolls) now says so.
 
-**Tests.** `OtherFile.ARecoveryLogsWhatItDrops`, `AnIdleOutputThatItMovesOffADeadNodeIsInNoLaterOutage`, `UnderWay.ARestartThatLeftNoGap` and `DroppedUnseen.ItIsInNoLaterOutage`. `DroppedUnseen.KnownIssueItIsUnheardUntilTheLatestGap` is expected to fail.
+**Tests.** `OtherFile.ARecoveryLogsWhatItDrops`, `AnIdleOutputThatItMovesOffADeadNodeIsInNoLaterOutage`, `UnderWay.ARestartThatLeftNoGap` and `DroppedUnseen`.

@@ -1,4 +1,4 @@
-# An output that is put on a dead node has no `unheard` line (open)
+# An output that is put on a dead node had no `unheard` line
 
 Found by a model that read the code while it fixed the lines of moved outputs.
 
@@ -6,6 +6,6 @@ Found by a model that read the code while it fixed the lines of moved outputs.
 
 **Cause.** A silence lists its outputs once, and a question shows `unheard` only at the end of a stretch of the node's account.
 
-**Not fixed.** Filing the line at the last word would date it before the output. A line at the time of the change needs its own rule for when it is shown, so that it goes if any replica heard the node. That was designed no further, and no code was tried.
+**Fix.** The restart's entry gives an `unheard` for each routed output that it adds. That is shown unless some replica heard the node within 15 s, or had never heard it.
 
-**Test.** `OtherFile.KnownIssueAnOutputThatItPutsOnADeadNodeIsNotUnheard` is expected to fail.
+**Tests.** `OtherFile.AnOutputThatItPutsOnADeadNodeIsUnheard` and `FromItsOwnTime*`.

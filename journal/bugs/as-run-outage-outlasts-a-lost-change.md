@@ -6,4 +6,4 @@ Found by a model that tested the latest fixes on real processes.
 
 **Cause.** It came with [the fix for false `removed` lines](as-run-recovery-removes-live-outputs.md). Such a recovery now logs no removals, and trusts to copies of the real ones. Here there are none, and nothing else ends these outages.
 
-**Still open.** No fix was tried. The recovering replica cannot tell whether the others will return with their lines, and its own would have the wrong time and old sources. The earlier fix stays, since a false line that hides a real outage is worse than an outage with no end, and needs no lost disk. Both of `LostChange` show it.
+**Fix.** The recovering replica cannot tell whether the others will return with their lines, and its own would have the wrong time and old sources. So it files a [roll](../nodes-journal.md#rolls), which ends the outages and claims no time for the removal. Tests: `LostChange`.

@@ -10,4 +10,4 @@ Found by a model that tested the operator's tools on real processes.
 
 **Tests.** Both of `MissedChange` failed before.
 
-**Still open.** If every replica returns from a disk that is older than a restart, the leader makes an ordinary catalog entry. Its lines must follow from the log alone, and the entry does not say whether the nodes had routes. That needs a new stored field, and was not tried: `OtherFile.KnownIssueReplicasFromOlderDisksLogItsRemovalsAgain`.
+**If every replica returns from a disk that is older than a restart,** the leader makes an ordinary catalog entry. Its removals are not shown, since the [roll](../nodes-journal.md#rolls) before it is of the same plant.

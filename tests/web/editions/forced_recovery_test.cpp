@@ -423,10 +423,19 @@ TEST_F(RecoveryWithoutANode, ItGetsNoSettingBackThatALostRestoreRemoved) {
   EXPECT_EQ(setting("key"), "");
 }
 
-TEST_F(RecoveryWithoutANode, ItGetsTheRecoveredRouteIfItHasRestarted) {
+TEST_F(RecoveryWithoutANode, ItKeepsItsOwnRouteThoughItHasRestarted) {
   miss_a_take();
   confirm();
   sim.kill(process("out1"), true);
+  sim.start(process("out1"));
+  expect_on_return("cam2");
+}
+
+TEST_F(RecoveryWithoutANode, ItGetsTheRecoveredRouteIfItHasRestartedOnAnEmptyDisk) {
+  miss_a_take();
+  confirm();
+  sim.kill(process("out1"), true);
+  sim.aired(process("out1")).clear();
   sim.start(process("out1"));
   expect_on_return("cam1");
 }
