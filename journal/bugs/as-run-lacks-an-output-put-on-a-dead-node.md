@@ -6,6 +6,6 @@ Found by a model that read the code while it fixed the lines of moved outputs.
 
 **Cause.** A silence lists its outputs once, and a question shows `unheard` only at the end of a stretch of the node's account.
 
-**Fix.** The restart's entry gives an `unheard` for each routed output that it adds. That is shown unless some replica heard the node within 15 s, or had never heard it.
+**Fix.** The restart's entry gives an `unheard` for each routed output that it adds. That is shown unless some replica heard the node within 4 s, or had never heard it.
 
 **Tests.** `OtherFile.AnOutputThatItPutsOnADeadNodeIsUnheard` and `FromItsOwnTime*`.

@@ -252,6 +252,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
       .vet = [&](const Plant& now,
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
   const std::string link_key = credentials ? credentials->link_key() : "";
+  const HostsApi hosts = disk ? hosts_api({options.plant.dir, options.name}, link_key) : HostsApi{};
   const RunningRole role = start_role(
       plant, self, loop, loop.now(),
       {.storage = disk ? &*disk : nullptr,
@@ -265,7 +266,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
        .staged_file = staged_file(options.plant.dir, options.name),
        .round_trips = round_trip_disk(options.plant.dir, options.name, loop),
        .journal = journal_disk(options.plant.dir, options.name, loop),
-       .add_routes = disk ? hosts_api({options.plant.dir, options.name}, link_key) : nullptr,
+       .add_routes = hosts.add_routes,
+       .hosts = hosts.kept,
        .other_regions = region_transport(plant, options.plant.base_port, credentials, worker.context())});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
@@ -287,7 +289,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
   if (credentials && options.role == Role::router) {
     doorman.emplace(KeptRoster(options.plant.dir, options.name),
                     Doorman::Surroundings{self, loop, worker.context(), *role.editions, url_of,
-                                          access_as(security::Rank::admin, credentials), link_key});
+                                          access_as(security::Rank::admin, credentials), link_key,
+                                          dynamic_cast<Station&>(*role.machine).paths()});
   }
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);

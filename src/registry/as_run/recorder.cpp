@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/codec.h"
 #include "registry/as_run/reach.h"
 #include "registry/as_run/rests.h"
+#include "registry/as_run/rolls.h"
 #include "registry/as_run/takes.h"
 #include "registry/as_run/timing.h"
 
@@ -34,6 +36,9 @@ Recorder::Recorder(const Plant& plant, ProcessId self, const registry::State& st
 void Recorder::expect_entry(const pb::Entry& entry, registry::State& before) {
   if (entry.has_catalog()) expected_moves_.reset();  // that epoch was given up
   if (Removals::may_come_of(entry)) removals_.emplace(entry, before);
+  // A log's first catalog may have no date, so its roll has that of the next entry.
+  if (before.revision() == 1 && entry.opens_sitting() && entry.format() >= kFirstFormatWithRolls)
+    gathered_.events.push_back(roll_of(before, decode_time(entry.made()), true));
 }
 
 // A record is gathered once its takes have ended: holding it sooner would make each of its entries copy it.

@@ -71,7 +71,7 @@ bool Removals::may_come_of(const pb::Entry& entry) {
 
 Removals::Removals(const pb::Entry& entry, registry::State& before)
     : is_restart_(entry.has_catalog()),
-      has_roll_(entry.format() > 5),
+      has_roll_(entry.format() >= kFirstFormatWithRolls),
       made_(decode_time(std::max(entry.made(), entry.salvo().result().asked()))),
       catalog_(before.shared_catalog()),
       timelines_(before.freeze_timelines()) {}

@@ -7,6 +7,9 @@
 
 namespace fabric::as_run {
 
+inline constexpr std::uint32_t kFirstFormatWithRolls =
+    6;  // what earlier ones stored must give the same lines
+
 // Its `salvo` names the plant. If it `lists` them, each line has an output's name as `level`,
 // and a `to` if it has or awaits a source. An apply's does not, since it must cost only what it changes.
 Item roll_of(const registry::State& state, PlantTime time, bool lists);

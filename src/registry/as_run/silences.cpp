@@ -10,7 +10,7 @@ namespace {
 bool was_left_behind(const Account& account, std::int64_t restart) {
   const auto is_before = [&](const Stretch& each) { return each.from < restart; };
   const auto is_with_it = [&](const Stretch& each) {
-    return each.through >= restart && each.from < restart + kEagerFor.count();
+    return each.through >= restart && each.from < restart + kToldWithin.count();
   };
   return std::ranges::any_of(account.stretches(), is_before) &&
          std::ranges::none_of(account.stretches(), is_with_it);

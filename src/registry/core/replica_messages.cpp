@@ -6,6 +6,7 @@
 #include "registry/as_run/recorder.h"
 #include "registry/core/adoption.h"
 #include "registry/core/replica.h"
+#include "registry/core/revoker.h"
 #include "registry/core/venue_limits.h"
 
 namespace fabric::registry {
@@ -157,6 +158,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   answer.mutable_grant()->set_lacks_journaled(has_quorum && journaled == Journaled::lost);
   if (journaled == Journaled::ahead) leader_.hear_of_sitting(report.journaled().sitting());
   context.channel.send(from, answer);
+  if (has_quorum && leader_.active()) revoke_again(context, from, report, tracker);
   if (!has_quorum || journaled != Journaled::known ||
       has_lost(decode(report.era()), report.revision(), report.sitting()))
     return;

@@ -169,7 +169,7 @@ TEST_F(OtherFile, FromItsOwnTimeIfThatNodeDiedInTheStop) {
   run(2s);
   stop_for({kMoreMonitors});
   start_without("out1");
-  const json::value added = get("/api/v1/as-run?all=true&destination=mon0&since=" + since).at(0);
+  const json::value added = get("/api/v1/as-run?all=true&destination=mon0&since=" + since);
   EXPECT_THAT(serialize(added), HasSubstr("was started with a file"));
   sim.start(process("out1"));
   run(10s);
