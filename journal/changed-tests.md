@@ -1235,4 +1235,10 @@ Not yet read by another.
 | `cli.Users`, a refused take's id | The known issue is an ordinary test. |
 | judge: `no_fallback` after a restart | Three seeds failed it wrongly. It now allows a node that restarts the documented second and link offset, whether or not it wrote a frame without routes. Before, a route that had never played was excused for good. |
 | judge: fallbacks | Only a destination that names them may play one. Such a frame counts as lost, and is excused only within the wait to return after its route's own excuse. Where timing is not promised, a lasting mute of that kind is longer by that wait. A refusal for capacity may count their flows. |
+| Eleven known issues of `DeadNode`, `SetBack`, `GoneBack`, `DescribedSalvo`, `RestedLog` and `GrownLog` | They are ordinary tests, and two demand more. A new known issue has the cut whose sync the power cut overtakes. |
+| `Gallery.APressThatLostItsQuorum*` | It is ordinary, and demands the reason too. Its request now says that it is a panel's, as a real press does. |
+| `Blemishes`, `UnheardCue.IsNotedOnce*` | They follow the new interfaces, with the same demands. Their replicas acknowledge numbers, and not reports. |
+| `cli.HandOver`'s stalled disk | The journal exists from the start, so the pipe takes its place, and stalls the open and not the write. It expects the same failure. |
+| Five known issues of `OtherFile`, `LostChange` and `DroppedUnseen` | They are ordinary tests, with the same assertions. |
+| `RecoveryWithoutANode.ItGetsTheRecoveredRouteIfItHasRestarted` | It demanded that a restart lose an acknowledged take. It now does so only on an empty disk, and a new test demands that the take is kept otherwise. |
 | `Arming.ANearCueDoesNotWait...` and `LaterTakesKeepTheirOrder...` | They required a later take to wait for the armed salvo. They now require it to cut first, and the salvo's route to be `replaced` and not undo it. |
