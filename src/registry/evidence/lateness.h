@@ -87,8 +87,7 @@ class Lateness {
     std::array<Nanos, 3> delays{};    // beyond that, in its last reports
     Nanos write_ahead = kWriteAhead;
     boost::circular_buffer<HoldUp> hold_ups{16};
-    // Whole. Their least stands for the distance, and on a starved host three in a row are often held up.
-    std::array<Nanos, 10> last_trips{};
+    std::array<Nanos, 3> last_trips{};         // whole
     boost::circular_buffer<Nanos> trips{150};  // by how much each was held up: half a minute's
     std::array<Series, 3> lags{Series(3), Series(3), Series(3)};  // by step
   };
