@@ -1225,3 +1225,5 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `Hedging.KnownIssueATakeOnAHealthyNode...` | An ordinary test, with 50 ms for 100, and a change of leader. |
 | `SharedPort.Limit*`, `NextGuest` and the renamed sender | The limit's case now demands silence, in `GuestsInTurn`. What is left of it, on one stated host, is a known issue. The others follow a documented change: a guest on the last one's host plays only with a `source_ip`, so they state one. The renamed sender must also stay silent without it. |
 | `Arming.ANearCueDoesNotWait...` and `LaterTakesKeepTheirOrder...` | They required a later take to wait for the armed salvo. They now require it to cut first, and the salvo's route to be `replaced` and not undo it. |
+| judge: `ARouteIsNeverEarlierThanItsSalvo` | Stricter: the one case that it allowed is now charged. A withdrawn take's frame may move back to a pick only from a later frame that an answer gave. |
+| `seed-54000019221` and `seed-1799583000009850` have seed 2 | Picked again so that the open bugs still show, as they do on 1 and 4 of 14 seeds. Their old seeds pass, since salvos' timing has moved. |

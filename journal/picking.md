@@ -42,15 +42,19 @@ On seeds 1 and 2, for 20 s with half as many salvos, arming's medians were 87 an
 ## Cutting the margin
 
 [On 44 machines](where-the-time-goes-2.md) the cut came 82 ms after the last node was ready. The pick's entry now says when it was made and what set its frame, and so do `fabric why --salvo` and `bench/across.py`.
-These runs are `slow-spells` with its three starved hosts losing 35% of their time in stalls of up to 60 ms, and four salvos of 60 routes a second, for 20 s of seed 3. **That gave 48 ms, and so does not reproduce the 82.**
+These runs are `slow-spells` with its three starved hosts losing 35% of their time in stalls of up to 60 ms, and four salvos of 60 routes a second, for 20 s each of seeds 3 and 4.
+**The old rule gave 48 ms there, so the simulator does not reproduce the 82.**
 
-| Margin | Ready to cut: median, 90%, ms | Frames set by hold-ups, of 79 | Big salvos failed, of 80; median, ms |
-|---|---|---|---|
-| up to two frames, if each spares 3% a miss | 48, 59 | 57 | 0; 82 |
-| **one frame, and only for nodes with under 8 ms in hand** | 38, 46 | 19 | 2; 75 |
-| none | 33, 42 | 0 | 3; 68 |
+| Margin | Ready to cut: median, ms | Big salvos failed, of 80; median, ms |
+|---|---|---|
+| up to two frames, if each spares 3% a miss | 48, 49 | 0, 1; 82, 84 |
+| **one frame, and only for nodes with under 8 ms in hand** | 38, not read | 2, 7; 74, 77 |
+| [the same, counting the follower's margin as in hand](../experiments/picking) | 32, 30 | 4, 11; 69, 65 |
 
-The last two rows also stop taking one slow entry and one slow answer for distance, at a node where such hold-ups are common. No salvo failed away from the starved hosts. One seed of 80 salvos says little of a share of 1%.
+The last two rows also stop taking one slow entry and one slow answer for distance, at a node where such hold-ups are common. The middle one had the ten round trips that are among the wrong guesses, as had the last.
+
+The last row's 31 ms are 5 for the last answer, 6.5 for the pick's way, 8 for a follower's copy in case the leader fails between two nodes, and 10 to the next frame. So that is the least that keeps a salvo whole through a leader's failure.
+**Each 8 ms saved fails about 4% more of the salvos here.** The judge counted none of those as away from slow nodes, but nearly every host in this weather is slow at times. The middle row is a compromise until real machines have measured that share.
 
 ## Two false answers
 
@@ -87,6 +91,7 @@ A node no longer picks for itself behind an open salvo or around a cue, since an
 - **That measured round trips would beat the plant file's.** They only move along the same curve. They are kept, since a file may overstate its delays by any amount.
 - **That the leader could give up on every node just before the bound.** A lone node 150 ms away had picked, and its word was still on the way.
 - **That a pick changes only a frame.** It also changes the order. With every take forced open, the seeded search found a cue passed on its own frame, a cue settled before the take that then went ahead of it, and a lost pick recorded as a cancel.
+- **That a starved host's slow round trips passed for distance.** The least of ten, and not of three, changed nothing (38 ms). Printing the terms showed that over half of a pick's way is the follower's margin.
 - **That hints and pushes should always go by both planes.** Several replicas send each already, on connections of their own. They are urgent only while a link loses packets or changes its delay. The gain is not measured.
 
 ## Limits

@@ -225,9 +225,7 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
   std::pair<double, ProcessId> worst;
   for (const auto& [node, at] : reached) {
     const Destination& one = plant.destinations[salvo.parties.at(node).destinations.front()];
-    // The time that is kept for a follower's copy is in hand for the leader's own.
-    const Nanos in_hand = due_at(one, first_due(one, choice.time)) - at + way_to(node) -
-                          context_.transit.at_least(context_.self, node);
+    const Nanos in_hand = due_at(one, first_due(one, choice.time)) - at;
     if (in_hand >= kMostInHand) continue;
     const double share = context_.lateness.share_held_up(node, in_hand, in_hand + period) / 2;
     auto& [shares, nodes] = hosts[{plant.processes[node].site, plant.processes[node].host}];
