@@ -1224,6 +1224,17 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `Picking.ACueThatFollowsAnUnheardPickIsNotUndone` | It required a route's frame before its salvo's, which was the fault. `ANodeDoesNotPickForItselfAroundACue` has the same events, and requires both to cut as answered. |
 | `Hedging.KnownIssueATakeOnAHealthyNode...` | An ordinary test, with 50 ms for 100, and a change of leader. |
 | `SharedPort.Limit*`, `NextGuest` and the renamed sender | The limit's case now demands silence, in `GuestsInTurn`. What is left of it, on one stated host, is a known issue. The others follow a documented change: a guest on the last one's host plays only with a `source_ip`, so they state one. The renamed sender must also stay silent without it. |
+
+## With fallbacks
+
+Not yet read by another.
+
+| Test | Change |
+|---|---|
+| `launch.venue`, the capture | It failed once, with the commentary's words in it. Its socket heard every interface until it was bound, and the gallery sends those words on loopback. Alone, beside 10,000 packets a second on loopback, 40 of 200 such sockets held one. Opened with no protocol, none of 200 did. It still takes every frame on the cable. |
+| `cli.Users`, a refused take's id | The known issue is an ordinary test. |
+| judge: `no_fallback` after a restart | Three seeds failed it wrongly. It now allows a node that restarts the documented second and link offset, whether or not it wrote a frame without routes. Before, a route that had never played was excused for good. |
+| judge: fallbacks | Only a destination that names them may play one. Such a frame counts as lost, and is excused only within the wait to return after its route's own excuse. Where timing is not promised, a lasting mute of that kind is longer by that wait. A refusal for capacity may count their flows. |
 | `Arming.ANearCueDoesNotWait...` and `LaterTakesKeepTheirOrder...` | They required a later take to wait for the armed salvo. They now require it to cut first, and the salvo's route to be `replaced` and not undo it. |
 | judge: `ARouteIsNeverEarlierThanItsSalvo` | Stricter: the one case that it allowed is now charged. A withdrawn take's frame may move back to a pick only from a later frame that an answer gave. |
 | `seed-54000019221` and `seed-1799583000009850` have seed 2 | Picked again so that the open bugs still show, as they do on 1 and 4 of 14 seeds. Their old seeds pass, since salvos' timing has moved. |

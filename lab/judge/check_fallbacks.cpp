@@ -19,10 +19,13 @@ class FallbackCheck {
   void run() {
     const FrameSpan* before = nullptr;
     for (const FrameSpan& run : tape_.runs()) {
-      if (run.flaw == Flaw::skipped) continue;
+      const bool was_down =
+          run.flaw == Flaw::skipped &&
+          hearing_.faults.any({run.due, run.last_due}, FaultNote::Kind::down, destination_.node);
+      if (run.flaw == Flaw::skipped && !was_down) continue;
       if (!run.route_known) {  // it has restarted, or the judge was not looking
         before = nullptr;
-        has_played_ = false;
+        judged_from_.reset();
         lost_.fill(~0ULL);
         continue;
       }
@@ -61,13 +64,17 @@ class FallbackCheck {
   // The output says nothing of a source that is not on it, so that may have lost any frame.
   void add(const FrameSpan& run) {
     const bool lost = is_lost(run);
-    has_played_ = has_played_ || !lost;
+    constexpr Nanos kTimeToStart = 1s;  // beyond the link offset, unless it plays sooner
+    const TrueTime started = run.due + std::max(run.offset, destination_.link_offset) + kTimeToStart +
+                             (destination_.fallback_rule.after + 1) * tape_.grid().period();
+    judged_from_ = std::min(judged_from_.value_or(started), lost ? started : run.due);
+    accused_ = accused_ && lost;
     for (std::int64_t frame = run.frame; frame < run.end; ++frame) {
       for (std::size_t rank = 0; rank < lost_.size(); ++rank)
         lost_[rank] = lost_[rank] << 1U | (lost || rank != run.fallback ? 1U : 0U);
       in_a_row_ = lost ? in_a_row_ + 1 : 0;
-      if (has_played_ && in_a_row_ > destination_.fallback_rule.after && is_left_black(run, frame))
-        has_played_ = false;  // once for each outage
+      if (!accused_ && in_a_row_ > destination_.fallback_rule.after && tape_.due(frame) >= *judged_from_)
+        accused_ = is_left_black(run, frame);
     }
   }
 
@@ -161,7 +168,8 @@ class FallbackCheck {
   const Tape& tape_;
   std::array<std::uint64_t, kMaxFallbacks + 1> lost_{};  // by rank: a bit a frame, the latest lowest
   std::int64_t in_a_row_ = 0;
-  bool has_played_ = false;
+  std::optional<TrueTime> judged_from_;  // of this run of its node
+  bool accused_ = false;                 // for this outage
   TrueTime fell_;
 };
 
