@@ -10,7 +10,7 @@ namespace {
 using Picked = pb::AmendEntry::Picked;
 
 // A pick is put off by a frame if that would spare this share of salvos a miss, at nodes that it would reach
-// with little in hand. More than that buys little: hold-ups have long tails (journal/picking.md).
+// with little in hand. More would fail fewer on starved hosts, and delay them all (journal/picking.md).
 constexpr double kWorthAFrame = 0.03;
 constexpr Nanos kMostInHand = 8ms;
 
