@@ -1242,3 +1242,5 @@ Not yet read by another.
 | Five known issues of `OtherFile`, `LostChange` and `DroppedUnseen` | They are ordinary tests, with the same assertions. |
 | `RecoveryWithoutANode.ItGetsTheRecoveredRouteIfItHasRestarted` | It demanded that a restart lose an acknowledged take. It now does so only on an empty disk, and a new test demands that the take is kept otherwise. |
 | `Arming.ANearCueDoesNotWait...` and `LaterTakesKeepTheirOrder...` | They required a later take to wait for the armed salvo. They now require it to cut first, and the salvo's route to be `replaced` and not undo it. |
+| judge: `ARouteIsNeverEarlierThanItsSalvo` | Stricter: the one case that it allowed is now charged. A withdrawn take's frame may move back to a pick only from a later frame that an answer gave. |
+| `seed-54000019221` and `seed-1799583000009850` have seed 2 | Picked again so that the open bugs still show, as they do on 1 and 4 of 14 seeds. Their old seeds pass, since salvos' timing has moved. |
