@@ -46,6 +46,7 @@ class Writer:
         self.room_machines: int = options.room_machines
         self.venue_machines: int = options.venue_machines
         self.cores: int = options.core_routers
+        self.twins: bool = options.twins
         self.split_audio: float = options.split_audio
         self.wan: dict[str, object] = {
             "capacity": options.capacity,
@@ -69,6 +70,8 @@ class Writer:
     def room(self, region: str, room: str) -> None:
         """Each of a room's machines has its own border and access routers."""
         count = max(round(ROOM_NODES * self.share), 2, self.room_machines)
+        if self.twins:  # the same number on each machine
+            count += -count % self.room_machines
         nodes = [f"{room}-node{n}" for n in range(1, count + 1)]
         for bay, here in enumerate(dealt(nodes, self.room_machines), 1):
             place = self.machine(room)
@@ -80,7 +83,9 @@ class Writer:
                     entry("link", a=router, b=border, plane=plane, delay=f"{delay}ms", **self.wan)
                 entry("link", a=access, b=[border, *here], plane=plane)
             entry("node", name=here, **place)
-        entry("destination", name=f"{room}-mon{{1..{round(3000 * self.share)}}}", node=nodes)
+        # Neighbours in the list are on neighbouring machines, so each machine has one partner.
+        twins = {"twin": [nodes[place ^ 1] for place in range(count)]} if self.twins else {}
+        entry("destination", name=f"{room}-mon{{1..{round(3000 * self.share)}}}", node=nodes, **twins)
 
     def core(self, region: str) -> None:
         for plane in PLANES_MS:
@@ -135,7 +140,8 @@ def main() -> None:
         type=Path,
         help="a file of them: 3 replicas, then each region's room machines, core routers and venue machines",
     )
-    parser.add_argument("--room-machines", type=int, choices=[1, 2, 3, 4, 6, 12], default=1)
+    parser.add_argument("--room-machines", type=int, choices=[1, 2, 3, 4, 6, 8, 10, 12], default=1)
+    parser.add_argument("--twins", action="store_true", help="each output plays on two machines of its room")
     parser.add_argument("--venue-machines", type=int, choices=[1, 2], default=1)
     parser.add_argument("--core-routers", type=int, choices=range(3, 17), default=3, help="in each plane")
     parser.add_argument("--control-only", action="store_true", help="no audio, and a picture of 32 bytes")
@@ -146,6 +152,8 @@ def main() -> None:
     parser.add_argument("--latency", default="2ms", help="one way, at worst")
     parser.add_argument("--split-audio", type=float, default=0, help="the share of sources with two clocks")
     options = parser.parse_args()
+    if options.twins and options.room_machines % 2:
+        sys.exit("twins need an even number of --room-machines")
     regions = math.ceil(options.larkspurs)
     addresses = options.addresses.read_text().split()
     at_sites = ROOMS * options.room_machines + len(VENUES_MS) * options.venue_machines

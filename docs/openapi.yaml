@@ -1274,6 +1274,8 @@ components:
             settled: {type: boolean}
         link_offset_needed_ms: {type: integer, description: To survive the wanted route's loss with one plane down}
         link_offset_reason: {type: string}
+        twin: {type: string, description: The second node that plays it}
+        lost_twin: {type: string, description: The one of its two nodes that would not carry it alone just now}
         loss_spells:
           type: object
           description: How often each plane's path has lost packets in the last 5 minutes, if either has. Losses under 3 s apart are one spell.

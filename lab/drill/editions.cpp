@@ -100,8 +100,9 @@ void Editions::gather() {
     whole.processes[id].destinations.clear();
   }
   for (const FlowId id : present(whole.flows)) whole.processes[whole.flows[id].node].flows.push_back(id);
-  for (const DestinationId id : present(whole.destinations))
-    whole.processes[whole.destinations[id].node].destinations.push_back(id);
+  for (const DestinationId id : present(whole.destinations)) {
+    for (const ProcessId node : whole.destinations[id].nodes()) whole.processes[node].destinations.push_back(id);
+  }
   for (const DestinationId id : present(first_.destinations))
     whole.destinations.edit()[id].first_route = first_.destinations[id].first_route;
   // The judge starts from each one's first link offset, and learns of changes from the plant's answers.

@@ -50,10 +50,13 @@ Bytes RealTime::map_ring(const std::filesystem::path& path) {
 
 bool RealTime::watch_added(const Plant& plant, const std::filesystem::path& dir, DestinationId id,
                            Judge& judge) {
-  const auto path = runtime::ring_path(
-      dir, runtime::added_ring_name(plant.processes[plant.destinations[id].node].name, id));
-  if (!std::filesystem::exists(path)) return false;
-  judge.attach_added(id, map_ring(path));
+  const PlayingNodes nodes = plant.destinations[id].nodes();
+  const auto path_of = [&](ProcessId node) {
+    return runtime::ring_path(dir, runtime::added_ring_name(plant.processes[node].name, id));
+  };
+  if (!std::ranges::all_of(nodes, [&](ProcessId node) { return std::filesystem::exists(path_of(node)); }))
+    return false;
+  for (const ProcessId node : nodes) judge.attach_added(id, node, map_ring(path_of(node)));
   return true;
 }
 

@@ -174,6 +174,7 @@ class FrameCheck {
                         frames_of(run) + ", were " + cause_of(run.flaw, run.mark));
         check_clock_mark(run);
         [[fallthrough]];
+      case Flaw::mixed:
       case Flaw::late:
       case Flaw::skipped:
         return check_excuses(run);

@@ -190,25 +190,35 @@ class RowCheck {
     return std::ranges::none_of(hearing_.ledger.takes_for(id_), explains) ? latest : nullptr;
   }
 
+  // Either twin may earn `both`, and it is owed only if each would.
   bool reaches(std::span<const FlowId> flows, Window window, bool in_time) const {
+    const auto reaches_node = [&](ProcessId node) {
+      return reaches(destination_.alone_on(node), flows, window, in_time);
+    };
+    if (!destination_.twin) return reaches(destination_, flows, window, in_time);
+    return in_time ? std::ranges::all_of(destination_.nodes(), reaches_node)
+                   : std::ranges::any_of(destination_.nodes(), reaches_node);
+  }
+
+  bool reaches(const Destination& output, std::span<const FlowId> flows, Window window, bool in_time) const {
     const Paths& paths = hearing_.faults.paths(window, in_time ? fewest_links(window) : most_links(window));
-    const PlaneSet late = in_time ? late_planes(hearing_.plant, paths, destination_, flows) : PlaneSet{};
+    const PlaneSet late = in_time ? late_planes(hearing_.plant, paths, output, flows) : PlaneSet{};
     for (const FlowId flow : flows) {
       if (!hearing_.plant.has_flow(flow)) continue;
-      if (hearing_.plant.flows[flow].node == destination_.node) return !in_time;
+      if (hearing_.plant.flows[flow].node == output.node) return !in_time;
       for (const Plane plane : kPlanes) {
-        if (!paths.upstream(destination_.node, flow, plane)) return false;
-        if (in_time && (!destination_.planes.has(plane) || late.has(plane))) return false;
+        if (!paths.upstream(output.node, flow, plane)) return false;
+        if (in_time && (!output.planes.has(plane) || late.has(plane))) return false;
       }
-      if (in_time && planes_meet(paths, flow)) return false;
+      if (in_time && planes_meet(paths, output, flow)) return false;
     }
     return true;
   }
 
   // Two copies that pass one router protect nothing from its loss.
-  bool planes_meet(const Paths& paths, FlowId flow) const {
-    const std::vector<Port> red = paths.path(destination_.node, flow, Plane::red);
-    return std::ranges::any_of(paths.path(destination_.node, flow, Plane::blue), [&](const Port& port) {
+  bool planes_meet(const Paths& paths, const Destination& output, FlowId flow) const {
+    const std::vector<Port> red = paths.path(output.node, flow, Plane::red);
+    return std::ranges::any_of(paths.path(output.node, flow, Plane::blue), [&](const Port& port) {
       return port.peer != hearing_.plant.flows[flow].node &&
              std::ranges::count(red, port.peer, &Port::peer) != 0;
     });
@@ -247,11 +257,13 @@ bool is_there(const Hearing& hearing, const std::map<std::uint32_t, Stay>& stays
 }
 
 void check_listed(Hearing& hearing, const StatusAnswer& answer, Status status, const std::string& name,
-                  ProcessId node) {
+                  PlayingNodes nodes) {
+  const auto is_down = [&](ProcessId node) {
+    return hearing.faults.is_down(node, {answer.asked - kStaleWithin, answer.answered});
+  };
   if (status == Status::unlisted) {
     hearing.accuse("P4", "unlisted", name, answer.asked, "it was missing from a status list");
-  } else if (status != Status::stale &&
-             hearing.faults.is_down(node, {answer.asked - kStaleWithin, answer.answered})) {
+  } else if (status != Status::stale && std::ranges::all_of(nodes, is_down)) {
     hearing.accuse("P4", "late_stale", name, answer.asked,
                    "it was not stale 12 s after its process went down");
   }
@@ -262,7 +274,7 @@ void check_row(Hearing& hearing, const StatusAnswer& answer, DestinationId id, c
   const Destination& destination = hearing.plant.destinations[id];
   const Status status = answer.rows[id].status;
   if (status == Status::unlisted && !is_there(hearing, hearing.options.destination_stays, id, answer)) return;
-  check_listed(hearing, answer, status, destination.name, destination.node);
+  check_listed(hearing, answer, status, destination.name, destination.nodes());
   if (status == Status::live && unconfirmed) {
     hearing.accuse("P4", "live_without_quorum", destination.name, answer.asked,
                    hearing.plant.processes[answer.via].name + " had no quorum, and said live");
@@ -297,7 +309,7 @@ void check_status(Hearing& hearing) {
       if (status == Status::unlisted && !is_there(hearing, hearing.options.process_stays, id, answer))
         continue;
       if (hearing.plant.processes[id].remote) continue;  // its own region's judge looks for it
-      check_listed(hearing, answer, status, hearing.plant.processes[id].name, id);
+      check_listed(hearing, answer, status, hearing.plant.processes[id].name, {{id, id}, 1});
     }
   }
 }

@@ -62,6 +62,11 @@ bool Excuses::rests_on_doubtful_link() const {
 }
 
 bool Excuses::cover(TrueTime due) const {
+  if (destination_.twin) {  // trouble with one twin excuses nothing
+    return std::ranges::all_of(destination_.nodes(), [&](ProcessId node) {
+      return Excuses(hearing_, destination_.alone_on(node), tape_, run_).cover(due);
+    });
+  }
   if (unprovable_) return true;
   if (!faults_.any(lately(due, kLongestRecovery))) return false;
   if (recovering(destination_.node, due) || clock_jumped(destination_.node, due)) return true;

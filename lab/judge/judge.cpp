@@ -47,14 +47,20 @@ struct Judge::State {
         rings(plant.processes.size()),
         ledger(plant, tapes),
         faults(plant) {
+    const auto has_twin = [](const Destination& each) { return each.twin.has_value(); };
+    if (std::any_of(plant.destinations.begin(), plant.destinations.end(), has_twin)) twins_tapes = tapes;
     for (DestinationId id = plant.edition.first.destinations; id < plant.destinations.size(); ++id) {
-      added[id] = std::make_unique<RingReader>(plant, plant.destinations[id].node, 1, tapes, true_lead);
-      attached.push_back(added[id].get());
+      for (const ProcessId node : plant.destinations[id].nodes()) {
+        added[{id, node}] = std::make_unique<RingReader>(plant, node, 1, tapes, true_lead, twins_tapes);
+        attached.push_back(added[{id, node}].get());
+      }
     }
   }
 
+  bool is_added(DestinationId id) const { return id >= plant.edition.first.destinations; }
   const std::unique_ptr<RingReader>& ring_of(DestinationId id) const {
-    return added.contains(id) ? added.at(id) : rings[plant.destinations[id].node];
+    const ProcessId node = plant.destinations[id].node;
+    return is_added(id) ? added.at({id, node}) : rings[node];
   }
 
   void look_until_stopped(const std::stop_token& stop, const std::function<TrueTime()>& clock);
@@ -67,8 +73,9 @@ struct Judge::State {
   const JudgeOptions options;
   std::atomic<Nanos> true_lead{0ns};
   std::vector<Tape> tapes;
+  std::vector<Tape> twins_tapes;  // none in a plant without twins. At the end they are merged into `tapes`
   std::vector<std::unique_ptr<RingReader>> rings;  // by process
-  std::map<DestinationId, std::unique_ptr<RingReader>> added;
+  std::map<std::pair<DestinationId, ProcessId>, std::unique_ptr<RingReader>> added;
   std::vector<RingReader*> attached;
 
   std::vector<ProcessId> malformed;  // nodes whose ring contradicts the plant
@@ -157,9 +164,9 @@ bool Judge::State::was_live_before_lookup(const Salvo& salvo, DestinationId dest
 void Judge::State::stop_reading() {
   looker = {};
   readers.clear();
-  for (const auto& [id, ring] : added) {
+  for (const auto& [output, ring] : added) {
     ring->read();
-    if (ring->malformed()) malformed.push_back(plant.destinations[id].node);
+    if (ring->malformed()) malformed.push_back(output.second);
   }
   for (ProcessId node = 0; node < rings.size(); ++node) {
     if (!rings[node]) continue;
@@ -176,16 +183,16 @@ Judge::~Judge() = default;
 void Judge::attach(ProcessId node, Bytes ring) {
   const std::size_t count =
       std::ranges::count_if(state_->plant.processes[node].destinations,
-                            [&](DestinationId id) { return !state_->added.contains(id); });
+                            [&](DestinationId id) { return !state_->is_added(id); });
   if (state_->rings[node] || count == 0) return;
   state_->rings[node] =
-      std::make_unique<RingReader>(state_->plant, node, count, state_->tapes, state_->true_lead);
+      std::make_unique<RingReader>(state_->plant, node, count, state_->tapes, state_->true_lead, state_->twins_tapes);
   state_->rings[node]->attach(ring);
   state_->attached.push_back(state_->rings[node].get());
 }
 
-void Judge::attach_added(DestinationId destination, Bytes ring) {
-  state_->added.at(destination)->attach(ring);
+void Judge::attach_added(DestinationId destination, ProcessId node, Bytes ring) {
+  state_->added.at({destination, node})->attach(ring);
 }
 
 void Judge::scan(TrueTime now) {
@@ -202,8 +209,8 @@ void Judge::scan(TrueTime now, ProcessId node) {
     ring.read();
   };
   if (state_->rings[node]) scan_ring(*state_->rings[node]);
-  for (const auto& [id, ring] : state_->added) {
-    if (state_->plant.destinations[id].node == node) scan_ring(*ring);
+  for (const auto& [output, ring] : state_->added) {
+    if (output.second == node) scan_ring(*ring);
   }
 }
 
@@ -224,12 +231,14 @@ void Judge::enlist() { state_->crew.enlist(); }
 
 bool Judge::all_playing() const {
   for (DestinationId id = 0; id < state_->tapes.size(); ++id) {
-    if (state_->added.contains(id)) continue;
-    const auto& ring = state_->ring_of(id);
-    if (!ring) return false;
-    const auto held = ring->lock();
-    const auto& runs = state_->tapes[id].runs();
-    if (runs.empty() || runs.back().marked_levels != 0) return false;
+    if (state_->is_added(id)) continue;
+    const Destination& destination = state_->plant.destinations[id];
+    for (const ProcessId node : destination.nodes()) {
+      if (!state_->rings[node]) return false;
+      const auto held = state_->rings[node]->lock();
+      const auto& runs = (node == destination.twin ? state_->twins_tapes : state_->tapes)[id].runs();
+      if (runs.empty() || runs.back().marked_levels != 0) return false;
+    }
   }
   return true;
 }
@@ -324,8 +333,13 @@ Verdict Judge::finish(TrueTime now) {
   const std::lock_guard held(state.mutex);
   std::vector<KeptOffsets> kept;
   kept.reserve(state.tapes.size());
-  for (DestinationId id = 0; id < state.tapes.size(); ++id)
-    kept.push_back(settle_offsets(state.tapes[id], state.plant.destinations[id].node, state.faults));
+  for (DestinationId id = 0; id < state.tapes.size(); ++id) {
+    const Destination& destination = state.plant.destinations[id];
+    kept.push_back(settle_offsets(state.tapes[id], destination.node, state.faults));
+    if (!destination.twin) continue;
+    settle_offsets(state.twins_tapes[id], *destination.twin, state.faults);
+    state.tapes[id].merge(state.twins_tapes[id]);
+  }
   state.ledger.close(std::move(kept));
   for (Tape& tape : state.tapes) tape.close(now - 100ms);
 
@@ -371,13 +385,17 @@ boost::json::object Judge::testify() {
   State& state = *state_;
   state.stop_reading();
   const std::lock_guard held(state.mutex);
-  boost::json::object tapes;
-  for (DestinationId id = 0; id < state.tapes.size(); ++id) {
-    if (!state.tapes[id].runs().empty()) tapes[state.plant.destinations[id].name] = state.tapes[id].save();
-  }
+  const auto save = [&](const std::vector<Tape>& tapes) {
+    boost::json::object saved;
+    for (DestinationId id = 0; id < tapes.size(); ++id) {
+      if (!tapes[id].runs().empty()) saved[state.plant.destinations[id].name] = tapes[id].save();
+    }
+    return saved;
+  };
   boost::json::array malformed;
   for (const ProcessId node : state.malformed) malformed.emplace_back(state.plant.processes[node].name);
-  return {{"tapes", std::move(tapes)},
+  return {{"tapes", save(state.tapes)},
+          {"twins_tapes", save(state.twins_tapes)},
           {"exchanges", std::move(state.exchanges)},
           {"malformed", std::move(malformed)},
           {"stalls", state.stalls},
@@ -389,6 +407,8 @@ void Judge::hear(const boost::json::value& host_record) {
   for (const auto& entry : host_record.at("tapes").as_object()) {
     state.tapes[state.plant.destination_ids.at(entry.key())].load(entry.value());
   }
+  for (const auto& entry : host_record.at("twins_tapes").as_object())
+    state.twins_tapes.at(state.plant.destination_ids.at(entry.key())).load(entry.value());
   for (const auto& exchange : host_record.at("exchanges").as_array())
     record(load_exchange(state.plant, exchange));
   for (const auto& node : host_record.at("malformed").as_array()) {

@@ -25,7 +25,7 @@ class Judge {
   void attach(ProcessId node, Bytes ring);
 
   // The same for a destination that a change to the plant adds, at any time.
-  void attach_added(DestinationId destination, Bytes ring);
+  void attach_added(DestinationId destination, ProcessId node, Bytes ring);
 
   // In virtual time: reads what the nodes have written. Call it at least every 2 ms, or for one node after
   // each of its wake-ups, and then the frames count as written at that very time.

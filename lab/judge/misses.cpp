@@ -11,11 +11,11 @@ constexpr Nanos kRestarting = 3s;  // for a process, whose clock must also lock
 
 class Miss {
  public:
-  Miss(const Hearing& hearing, const Take& take, Window window)
+  Miss(const Hearing& hearing, const Take& take, ProcessId node, Window window)
       : hearing_(hearing),
         plant_(hearing.plant),
         take_(take),
-        node_(plant_.destinations[*take.destination].node),
+        node_(node),
         window_(window) {
     for (const FaultNote& fault : hearing.faults.all()) {
       const Nanos after = fault.kind == FaultNote::Kind::down ? kRestarting
@@ -166,11 +166,15 @@ class Miss {
 }  // namespace
 
 bool may_have_missed(const Hearing& hearing, const Take& take, Window window) {
-  return Miss(hearing, take, window).is_excused();
+  return std::ranges::all_of(hearing.plant.destinations[*take.destination].nodes(),
+                             [&](ProcessId node) { return Miss(hearing, take, node, window).is_excused(); });
 }
 
 bool control_meets_a_fault(const Hearing& hearing, const Take& take, Window window) {
-  return Miss(hearing, take, window).control_meets_a_fault();
+  // A cancel must reach both twins.
+  return std::ranges::any_of(hearing.plant.destinations[*take.destination].nodes(), [&](ProcessId node) {
+    return Miss(hearing, take, node, window).control_meets_a_fault();
+  });
 }
 
 }  // namespace fabric::lab

@@ -17,10 +17,11 @@ std::uint64_t load_word(Bytes ring, std::size_t offset) {
 }  // namespace
 
 RingReader::RingReader(const Plant& plant, ProcessId node, std::size_t count, std::span<Tape> tapes,
-                       std::atomic<Nanos>& true_lead)
+                       std::atomic<Nanos>& true_lead, std::span<Tape> twins_tapes)
     : plant_(plant),
       node_(node),
       tapes_(tapes),
+      twins_tapes_(twins_tapes),
       true_lead_(true_lead),
       read_(count),
       heads_(count),
@@ -30,7 +31,7 @@ RingReader::RingReader(const Plant& plant, ProcessId node, std::size_t count, st
 bool RingReader::fits(const RingEntry& entry) const {
   if (entry.destination >= plant_.destinations.size()) return false;
   const Destination& destination = plant_.destinations[entry.destination];
-  return destination.node == node_ && entry.level_count == destination.levels.size() &&
+  return destination.plays_on(node_) && entry.level_count == destination.levels.size() &&
          entry.slot_count > 0 &&
          entry.slot_bytes >= sizeof(SlotHeader) + entry.level_count * sizeof(SlotLevel) &&
          (entry.slots_offset | entry.slot_bytes) % 8 == 0 && entry.slots_offset <= ring_.size() &&
@@ -54,8 +55,9 @@ bool RingReader::open() {
     std::memcpy(&entry, ring_.data() + header.entries_offset + i * sizeof entry, sizeof entry);
     malformed_ = !fits(entry);
     if (malformed_) break;
+    const std::span<Tape> tapes = plant_.destinations[entry.destination].twin == node_ ? twins_tapes_ : tapes_;
     outputs_.push_back({ring_.subspan(entry.slots_offset), entry.slot_bytes, entry.slot_count,
-                        &tapes_[entry.destination], entry.level_count});
+                        &tapes[entry.destination], entry.level_count});
     inspectors_.emplace_back(plant_, plant_.destinations[entry.destination], tapes_[entry.destination].grid(),
                              true_lead_);
   }

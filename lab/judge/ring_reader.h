@@ -12,9 +12,10 @@ namespace fabric::lab {
 // reader is behind.
 class RingReader {
  public:
-  // `tapes` has one for each destination of the plant. The ring must hold `count` of them.
+  // `tapes` has one for each destination of the plant. The ring must hold `count` of them. So has `twins_tapes`,
+  // if any has a twin.
   RingReader(const Plant& plant, ProcessId node, std::size_t count, std::span<Tape> tapes,
-             std::atomic<Nanos>& true_lead);
+             std::atomic<Nanos>& true_lead, std::span<Tape> twins_tapes = {});
 
   // Until this is called there is nothing to see. Later calls do nothing.
   void attach(Bytes ring) {
@@ -78,6 +79,7 @@ class RingReader {
   ProcessId node_;
   Bytes ring_;
   std::span<Tape> tapes_;
+  std::span<Tape> twins_tapes_;
   std::atomic<Nanos>& true_lead_;
 
   std::atomic<bool> attached_ = false;

@@ -23,6 +23,7 @@ enum class Flaw : std::uint8_t {
   repeated,     // its number was output before
   mislabelled,  // the slot names another source or due time than it holds
   marked,
+  mixed,  // twins output other sources, so a receiver that merges them may get some of each
   late,
   unseen,   // it may have been on time, but the judge was not looking
   skipped,  // never written
@@ -90,6 +91,9 @@ class Tape {
   // Gives a flaw to frames that were read, unless they have a worse one.
   void blame(std::int64_t from, std::int64_t end, Flaw flaw);
 
+  // Becomes what a receiver would have had of this output and its twin's. In tape_twins.cpp.
+  void merge(const Tape& twin);
+
   // The link offsets that frames stated, each under the first frame of a series that stated it.
   const std::map<std::int64_t, Nanos>& stated_offsets() const { return stated_offsets_; }
 
@@ -117,6 +121,7 @@ class Tape {
   void load(const boost::json::value& record);
 
  private:
+  void append(const Tape& from, FrameSpan run, std::span<const FlowId> route, std::int64_t first, std::int64_t end);
   void pass_over(std::int64_t end, Flaw flaw);
   std::size_t begin_run_at(std::int64_t frame);  // returns its place
 

@@ -7,6 +7,10 @@
 namespace fabric::lab {
 namespace {
 
+// These have twins, and no others, so that earlier seeds keep their stories.
+constexpr std::uint64_t kFirstTwinsSeed = 2'480'000'000'000;
+constexpr std::uint64_t kTwinsSeeds = 10'000'000'000;
+
 // Up to `lead` before one of the first `story` turning points.
 std::string just_before(Pen& pen, std::size_t story, Nanos lead) {
   if (story == 0) return pen.any_time();
@@ -55,7 +59,8 @@ Features features_of(std::uint64_t seed) {
   return {.maps_sound = dice.chance(0.5),
           .compresses = dice.chance(0.5) && theme.has_room,
           .arms = dice.chance(0.5) && theme.bears_takes,
-          .moves_offsets = dice.chance(0.5) && theme.write != write_offset_changes};
+          .moves_offsets = dice.chance(0.5) && theme.write != write_offset_changes,
+          .has_twins = seed / kTwinsSeeds == kFirstTwinsSeed / kTwinsSeeds && !theme.alone && theme.has_room};
 }
 
 std::string draw_compressed_format(std::uint64_t seed) {

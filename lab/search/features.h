@@ -13,6 +13,7 @@ struct Features {
   bool compresses = false;
   bool arms = false;
   bool moves_offsets = false;
+  bool has_twins = false;
 };
 
 Features features_of(std::uint64_t seed);

@@ -37,7 +37,7 @@ link = [
   {{ a = "blue2", b = "{{out2,reg3}}", plane = "blue", {far} }},
 ]
 source = [{{ name = "cam{{1..3}}", node = "in{{1..2}}" }}, {{ name = "cam4", node = "in1", audio.node = "in2" }}]
-destination = [{{ name = "mon{{1..4}}", node = "out{{1..2}}", route = "cam{{1,4}}" }}]
+destination = [{{ name = "mon{{1..4}}", node = "out{{1..2}}", route = "cam{{1,4}}"{twins} }}]
 )";
 
 constexpr std::string_view kDrill = R"(# Theme: {}
@@ -133,6 +133,7 @@ class Author : Pen {
         fmt::arg("offset", offset_ms_), fmt::arg("red", delay_keys(kind, red * 1us)),
         fmt::arg("first_site", replica_away ? "venue" : "room"), fmt::arg("first_end", replica_away ? 1 : 2),
         fmt::arg("blue", delay_keys(kind, blue * 1us)), fmt::arg("jitter", jitter),
+        fmt::arg("twins", features_.has_twins ? R"(, twin = ["out2", "out1"])" : ""),
         fmt::arg("far", delay_keys(kind, roll(0, 2000) * 1us)));
   }
 

@@ -251,7 +251,7 @@ void Simulation::respond(ProcessId process, std::uint64_t request, std::optional
 
 MutableBytes Simulation::map_added_ring(ProcessId node, DestinationId destination, std::size_t size) {
   const auto [ring, fresh] = hosts_[node].added_rings.try_emplace(destination, size);
-  if (fresh && on_added_ring) on_added_ring(destination, ring->second);
+  if (fresh && on_added_ring) on_added_ring(destination, node, ring->second);
   return ring->second;
 }
 

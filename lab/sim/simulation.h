@@ -72,7 +72,7 @@ class Simulation {
   WorkDone& counted() { return counted_; }
 
   std::function<void(ProcessId node, Bytes ring)> on_ring;  // when it is first mapped
-  std::function<void(DestinationId, Bytes ring)> on_added_ring;
+  std::function<void(DestinationId, ProcessId, Bytes ring)> on_added_ring;
   std::function<void(ProcessId node)> on_output;  // after each wake-up of a process with a ring
 
   HandOvers hand_overs;

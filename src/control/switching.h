@@ -42,6 +42,11 @@ class MediaAccess {
     return complete(destination, flow, frame);
   }
 
+  // Whether any of a held flow has come that is as late as that frame.
+  virtual bool has_reached(DestinationId destination, FlowId flow, FrameNumber frame) const {
+    return begun(destination, flow, frame);
+  }
+
   // The destination's next frame to be written.
   virtual FrameNumber next_frame(DestinationId destination) const = 0;
 

@@ -39,7 +39,7 @@ std::uint64_t digest_of(ProcessId origin, const auto& state) {
   const bool usual = state.down == 0 && !state.drained;
   const std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained));
   const auto all = std::tie(origin, state.version, state.down, state.drained, state.strain,
-                            state.measured_ports, state.figures);
+                            state.measured_ports, state.figures, state.leased);
   const std::pair lean(state.lean.captures_late.count(), state.lean.outputs_early.count());
   return (boost::hash_value(all) ^ boost::hash_value(lean)) << 32 | map;
 }
@@ -292,7 +292,8 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
                    static_cast<Strain>(std::min(state.strain(), static_cast<std::uint32_t>(Strain::swamped))),
                    state.measured_ports(),
                    {state.figures().begin(), state.figures().end()},
-                   {state.captures_late_us() * 1us, state.outputs_early_us() * 1us}};
+                   {state.captures_late_us() * 1us, state.outputs_early_us() * 1us},
+                   state.leased()};
   if (state.origin() >= kMaxProcesses || !is_credible(news)) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
   if (news > states_[state.origin()]) return adopt(state.origin(), news, ~port_bit(port));
@@ -306,6 +307,7 @@ void LinkStates::adopt(ProcessId origin, const State& state, PortMask tell) {
   digest_ ^= digest_of(origin, old) ^ digest_of(origin, state);
   untold_[origin] = tell;
   strains_changed_ |= old.strain != state.strain;
+  map_untold_ |= old.leased != state.leased;
   any_overloaded_ |= state.strain >= Strain::overloaded;
   if (old.measured_ports != state.measured_ports || old.figures != state.figures || old.lean != state.lean) {
     map_untold_ = true;
@@ -356,9 +358,11 @@ void LinkStates::set_drained(bool drained) { set_own(&State::drained, drained); 
 
 void LinkStates::set_strain(Strain strain) { set_own(&State::strain, strain); }
 
+void LinkStates::set_leased(bool leased) { set_own(&State::leased, leased); }
+
 void LinkStates::set_measurements(const LinkMeter& meter) {
   const State& old = states_[self_];
-  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean)};
+  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean), old.leased};
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const WayFigures way = meter.way_in(port).value_or(way_of(old, port));
     if (way == WayFigures{}) continue;
@@ -446,6 +450,7 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
   state.set_version(states_[origin].version);
   state.set_down(states_[origin].down);
   state.set_drained(states_[origin].drained);
+  state.set_leased(states_[origin].leased);
   state.set_strain(static_cast<std::uint32_t>(states_[origin].strain));
   state.set_measured_ports(states_[origin].measured_ports);
   state.mutable_figures()->Assign(states_[origin].figures.begin(), states_[origin].figures.end());

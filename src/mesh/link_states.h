@@ -51,6 +51,8 @@ class LinkStates {
   // Until this is called, a restarted router keeps what its neighbours remember of it.
   void set_drained(bool drained);
   void set_strain(Strain strain);
+  void set_leased(bool leased);
+  bool is_leased(ProcessId node) const { return states_[node].leased; }  // as it last said
   void set_measurements(const LinkMeter& meter);  // likewise, for each figure that it does not have yet
 
   // Judges the process's own links and floods what has changed. Returns the ports that have fallen silent.
@@ -65,6 +67,7 @@ class LinkStates {
     PortMask measured_ports = 0;
     std::vector<std::int32_t> figures;  // as on the wire
     Lean lean;
+    bool leased = false;
 
     auto operator<=>(const State&) const = default;
   };

@@ -39,7 +39,7 @@ MatrixChanges Matrix::advance(Status status) {
   for (Number destination = 0; destination < destinations().size(); ++destination) {
     // Snapshots share whatever has not changed.
     const DestinationId id = destinations().id_of(destination);
-    if (changes.names || (id != kNone && (was.observations[id] != is.observations[id] ||
+    if (changes.names || (id != kNone && (&before.status().observation(id) != &status_->observation(id) ||
                                           timeline_in(before.status(), id) != timeline_in(*status_, id))))
       compare(before, destination, changes);
   }
@@ -94,7 +94,7 @@ Number Matrix::source_on(Number destination, Number level) const {
 Number Matrix::source_at(Number destination, std::size_t place) const {
   const DestinationId id = destinations().id_of(destination);
   if (id == kNone) return kNone;
-  const Flows& active = status_->contents().observations[id]->active;
+  const Flows& active = status_->observation(id).active;
   return place < active.size() && is_flow(active[place])
              ? sources().number_of(plant().flow_sources[active[place]])
              : kNone;

@@ -33,7 +33,7 @@ std::optional<TallyScreen::Shown> TallyScreen::to_show(Number destination) const
   const StatusSnapshot::Contents& status = matrix_.status().contents();
   const DestinationId id = matrix_.destinations().id_of(destination);
   const bool heard =
-      id != kNone && matrix_.status().age(matrix_.plant().destinations[id].node) <= timing::kEvidenceAge;
+      id != kNone && matrix_.status().age(matrix_.status().speaker(id)) <= timing::kEvidenceAge;
   if (status.leader ? *status.leader != status.self : !heard) return std::nullopt;
   if (!heard) return Shown{};
   const Number source = matrix_.main_source(destination);

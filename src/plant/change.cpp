@@ -29,7 +29,7 @@ void number(Ids& ids, const Table& table, const NameIds& known, const std::strin
 // cannot be overlooked.
 auto fixed_fields(const Destination& destination) {
   const auto& [name, label, node, rate, link_offset, planes, removed, levels, first_route, pruned_of_several,
-               stated_offset, offset_changes, tolerance, unaligned_levels, priority] = destination;
+               stated_offset, offset_changes, tolerance, unaligned_levels, priority, twin] = destination;
   return std::tie(rate, planes, tolerance);
 }
 
@@ -115,7 +115,8 @@ class Numberer {
                const Destination& known = running_.destinations[id];
                const std::pair levels(given.levels.data(), known.levels.data());
                if (levels != alike && given.levels == known.levels) alike = levels;
-               return levels == alike && ids_.processes.of[given.node] == known.node &&
+               const auto numbered = [&](ProcessId node) { return ids_.processes.of[node]; };
+               return levels == alike && std::ranges::equal(given.nodes(), known.nodes(), {}, numbered) &&
                       fixed_fields(given) == fixed_fields(known);
              });
     }

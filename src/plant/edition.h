@@ -33,6 +33,7 @@ struct PlantText {
 struct Vacancy {
   ProcessId node = 0;
   std::vector<std::uint32_t> frame_bytes;  // by level
+  std::optional<ProcessId> twin = {};
 };
 
 struct Edition {

@@ -217,6 +217,15 @@ struct Level {
 // The flow on each level of a destination, with any channels that are named of it (channels.h), or kNoFlow.
 using Route = std::vector<FlowId>;
 
+// The one or two nodes that play a destination.
+struct PlayingNodes {
+  std::array<ProcessId, 2> ids;
+  std::size_t count;
+
+  const ProcessId* begin() const { return ids.data(); }
+  const ProcessId* end() const { return ids.data() + count; }
+};
+
 struct Destination {
   std::string name;
   std::string label;
@@ -234,12 +243,24 @@ struct Destination {
   std::uint32_t unaligned_levels =
       0;  // a bit for each that plays whatever its clock, as far-off commentary may
   std::uint8_t priority = kUsualPriority;  // the lowest are shed first, when a host cannot play them all
+  std::optional<ProcessId> twin = {};      // a second node, which plays it too: see docs/twins.md
 
   static constexpr Nanos kAutoOffset{-1};
   static constexpr std::uint8_t kUsualPriority = 3;
   static constexpr std::uint8_t kHighestPriority = 5;
 
   OutputTimes times() const { return {rate, link_offset, offset_changes}; }
+  PlayingNodes nodes() const { return {{node, twin.value_or(node)}, twin ? 2U : 1U}; }
+  bool plays_on(ProcessId process) const { return process == node || process == twin; }
+  ProcessId other_than(ProcessId one) const { return one == node ? twin.value_or(node) : node; }
+
+  // As if that one of its nodes played it alone.
+  Destination alone_on(ProcessId one) const {
+    Destination alone = *this;
+    alone.node = one;
+    alone.twin.reset();
+    return alone;
+  }
   bool is_unaligned(std::size_t level) const { return (unaligned_levels >> level & 1U) != 0; }
   bool has_auto_offset() const { return stated_offset == kAutoOffset; }
   bool has_several_levels() const { return levels.size() > 1 || pruned_of_several; }

@@ -31,7 +31,7 @@ Rows<Destination> pruned_destinations(const Plant& plant, ProcessId self) {
   places.reserve(plant.destinations.size());
   std::vector<std::vector<std::uint32_t>> outlines_by_node(plant.processes.size());
   for (const Destination& whole : plant.destinations) {
-    const bool is_own = whole.node == self && !whole.removed;
+    const bool is_own = whole.plays_on(self) && !whole.removed;
     std::uint32_t place = rows.size();
     if (!is_own) {
       std::vector<std::uint32_t>& known = outlines_by_node[whole.node];

@@ -36,7 +36,7 @@ class EndpointReader {
 
   void add_destinations(const Fields& entry) {
     allow_with_levels(entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route",
-                              "tolerance", "priority"});
+                              "tolerance", "priority", "twin"});
     std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels = read_levels(
@@ -58,13 +58,22 @@ class EndpointReader {
                             .unaligned_levels = read_unaligned(levels),
                             .priority = static_cast<std::uint8_t>(entry.integer(
                                 "priority", 1, Destination::kHighestPriority, Destination::kUsualPriority))};
+    const std::vector<ProcessId> twins = read_twins(entry, levels);
     for (std::size_t i = 0; i < names.size(); ++i) {
       const ProcessId node = nodes[host_index(i, names.size(), nodes.size())];
+      if (!twins.empty()) {
+        const ProcessId twin = twins[host_index(i, names.size(), twins.size())];
+        if (twin == node) {
+          entry.fail("twin", fmt::format(R"("{}" would play twice on "{}": its twin must be another node)",
+                                         names[i], plant_.processes[node].name));
+        }
+        plant_.processes[twin].destinations.push_back(plant_.destination_ids.size());
+      }
       plant_.processes[node].destinations.push_back(plant_.destination_ids.size());
       add_name(entry, std::move(names[i]), plant_.destination_ids);
       for (const LevelSpec& level : levels) claim_ports(level, "output", node);
     }
-    runs_.push_back({model, names.size(), nodes});
+    runs_.push_back({model, names.size(), nodes, twins});
   }
 
   // The rows are made once their number is known, since a large plant's are megabytes to move. Returns how
@@ -76,13 +85,14 @@ class EndpointReader {
     rows.reserve(plant_.destination_ids.size() + 1);  // a later edition adds a blank one
     const NameIds::Entry* named = plant_.destination_ids.begin();
     std::vector<std::size_t> counts;
-    for (const auto& [model, count, nodes] : runs_) {
+    for (const auto& [model, count, nodes, twins] : runs_) {
       counts.push_back(count);
       for (std::size_t i = 0; i < count; ++i, ++named) {
         Destination& destination = rows.emplace_back(model);
         destination.name = named->first;
         if (destination.label.empty()) destination.label = named->first;
         destination.node = nodes[host_index(i, count, nodes.size())];
+        if (!twins.empty()) destination.twin = twins[host_index(i, count, twins.size())];
       }
     }
     return counts;
@@ -133,6 +143,7 @@ class EndpointReader {
     Destination model;
     std::size_t count = 0;
     std::vector<ProcessId> nodes;
+    std::vector<ProcessId> twins;
   };
 
   // One level of an entry's sources.
@@ -141,6 +152,16 @@ class EndpointReader {
     std::optional<ProcessId> own_node;
     std::optional<std::uint32_t> place = {};  // of the row that equals `flow`
   };
+
+  // Twins number their packets by the time, which they cannot where frames differ in their count of packets.
+  std::vector<ProcessId> read_twins(const Fields& entry, const std::vector<LevelSpec>& levels) const {
+    if (!entry.has("twin")) return {};
+    for (const LevelSpec& level : levels) {
+      if (level.edge && level.format.compressed())
+        entry.fail("twin", "twins cannot send a compressed picture as RTP: their numbers would not agree");
+    }
+    return read_process_ids(entry, "twin", plant_, Role::node);
+  }
 
   static std::uint32_t read_unaligned(const std::vector<LevelSpec>& levels) {
     std::uint32_t bits = 0;

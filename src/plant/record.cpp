@@ -91,7 +91,7 @@ void write_remains(const Plant& running, const Numbering& numbering, Record& rec
   for (DestinationId id = 0; id < record.first_destinations(); ++id) {
     const Destination& destination = running.destinations[id];
     if (destinations[id] || destination.removed) continue;
-    Vacancy& vacancy = vacancies[id] = {destination.node};
+    Vacancy& vacancy = vacancies[id] = {.node = destination.node, .twin = destination.twin};
     for (const Level& level : destination.levels)
       vacancy.frame_bytes.push_back(level.format.max_frame_bytes());
   }
@@ -99,6 +99,7 @@ void write_remains(const Plant& running, const Numbering& numbering, Record& rec
     Record::Vacancy& out = *record.add_vacancies();
     out.set_destination(id);
     out.set_node(vacancy.node);
+    if (vacancy.twin) out.set_twin(*vacancy.twin);
     out.mutable_frame_bytes()->Assign(vacancy.frame_bytes.begin(), vacancy.frame_bytes.end());
   }
 }
@@ -140,6 +141,7 @@ Plant later_edition(const Record& record, const Numbering& ids, Plant file) {
   for (const Record::Vacancy& vacancy : record.vacancies()) {
     edition.vacancies[vacancy.destination()] = {vacancy.node(),
                                                 {vacancy.frame_bytes().begin(), vacancy.frame_bytes().end()}};
+    if (vacancy.has_twin()) edition.vacancies[vacancy.destination()].twin = vacancy.twin();
   }
   return plant;
 }

@@ -49,6 +49,7 @@ void translate_references(Plant& plant, const Numbering& ids) {
   const bool stay = are_positions(ids.processes) && are_positions(ids.flows);
   for (Destination& destination : stay ? std::span<Destination>() : plant.destinations.edit_stored()) {
     translate(destination.node, ids.processes);
+    if (destination.twin) translate(*destination.twin, ids.processes);
     translate(destination.first_route, ids.flows);
   }
   translate(plant.flow_sources, ids.sources);

@@ -1,6 +1,6 @@
 // What needs an operator's attention now. Like troubles are counted together, so one cause is one line.
 import type { Network } from "./network";
-import { at, linkName, type Destination, type Plant } from "./plant";
+import { at, linkName, processName, type Destination, type Plant } from "./plant";
 import type { Row, ThirdParty } from "./status";
 import { count } from "./words";
 
@@ -44,6 +44,8 @@ export function outputAlarms(plant: Plant, rows: readonly Row[], others: readonl
         row.lost > 0 ? `${destination.name} (${lostFrames(row)})` : destination.name,
       );
     if (row.alarm) alarms.raise("fault", `Take failed: ${row.alarm}`, destination.name, true);
+    if (row.twins)
+      alarms.raise("warning", `Twin lost: ${processName(plant, row.twins[0])}`, destination.name);
     if (lostProtection(destination, row))
       alarms.raise(
         "warning",

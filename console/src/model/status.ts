@@ -25,6 +25,7 @@ export interface Row {
   reason: string;
   alarm: string;
   lost: number; // frames, in the last 10 s, if it is degraded
+  twins?: [lost: number, left: number] | undefined; // its two nodes, if only one would carry it
   wanted: number[];
   active: number[];
 }
@@ -51,6 +52,7 @@ export interface StateReply {
   ids?: number[]; // of the destinations that follow, unless all do
   destinations: [number, number, number, number, number, number[], number[]?, number?][];
   lost_frames?: Partial<Record<number, number>>; // by destination
+  lost_twins?: Partial<Record<number, [number, number]>>; // likewise
   tally?: Partial<Record<number, "red" | "green" | "amber">>; // by source
   tally_remembered?: Partial<Record<number, true>>; // from before every replica restarted
   overbooked?: string[]; // an alarm for each such link
@@ -87,6 +89,7 @@ export class Snapshot {
           reason: text(reason),
           alarm: text(alarm),
           lost: reply.lost_frames?.[id] ?? 0,
+          twins: reply.lost_twins?.[id],
           wanted,
           active: active ?? wanted,
         };
@@ -101,7 +104,7 @@ export class Snapshot {
     this.fresh = fresh;
     const reason = "the console has no evidence from the last 3 s";
     this.rows = this.said.map((row, id) =>
-      fresh[at(this.plant.destinations, id).node] || row.status === "stale"
+      fresh[row.twins?.[1] ?? at(this.plant.destinations, id).node] || row.status === "stale"
         ? row
         : { ...row, status: "stale", alignment: "none", protection: "none", lost: 0, reason },
     );

@@ -20,7 +20,7 @@ struct Listing {
 
 const Listing kDestinations{
     "destinations",
-    {"name", "status", "wanted", "active", "alignment", "within_us", "protection", "loss_spells", "offset",
+    {"name", "status", "wanted", "active", "alignment", "within_us", "protection", "lost_twin", "loss_spells", "offset",
      "needs", "lost_frames", "lock", "reason", "alarm", "overbooked"},
     {"live", "idle"}};
 const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};

@@ -26,6 +26,7 @@ std::string describe_change(const json::value& row) {
   std::string line = fmt::format("{}  {}  {}", text_of(row, "name"), text_of(row, "status"), active);
   if (wanted != active) line += ", wanted " + wanted;
   line += ", protection " + text_of(row, "protection");
+  if (const std::string twin = text_of(row, "lost_twin"); !twin.empty()) line += ", lost its twin on " + twin;
   if (const std::string lost = text_of(row, "lost_frames"); !lost.empty())
     line += ", " + lost + " frames lost";
   if (const std::string lock = describe_lock(row); !lock.empty()) line += ", locked by " + lock;

@@ -72,6 +72,7 @@ class Tally {
   }
 
   void play(const Destination& destination, FlowId flow) {
+    if (destination.twin) play(destination.alone_on(*destination.twin), flow);
     const auto bits = static_cast<double>(trunk_bit_rate(plant_.flows[flow].format));
     sum.load[destination.node] += cpu_cost::kPerBitPlayed * cost_share(plant_.flows[flow].format) * bits;
     if (feeds_.emplace(destination.node, flow).second)
@@ -162,7 +163,7 @@ Estimate estimate(const Plant& plant, bool shared_memory) {
   std::vector<bool> watched(plant.sources.size());
   for (const Destination& destination : plant.destinations) {
     for (const Level& level : destination.levels) {
-      if (level.output) tally.sum.load[destination.node] += plain_rtp_load(level.format);
+      for (const ProcessId node : destination.nodes()) tally.sum.load[node] += level.output ? plain_rtp_load(level.format) : 0;
     }
     for (const FlowId flow : whole_flows(destination.first_route)) {
       if (flow == kNoFlow) continue;

@@ -10,12 +10,18 @@ constexpr Nanos kMendingPeriod = 4ms;
 
 }  // namespace
 
+static bool plays_twins(const Plant& plant, ProcessId node) {
+  return std::ranges::any_of(plant.processes[node].destinations,
+                             [&](DestinationId id) { return plant.destinations[id].twin.has_value(); });
+}
+
 NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal, LocalTime now)
     : Station(plant, self, io, now),
       plant_(&plant),
       self_(self),
       test_signal_(test_signal),
       now_(now),
+      plays_twins_(plays_twins(plant, self)),
       edges_(plant, self, io),
       feeds_(plant, self, io, clock(), paths(), joins(), forwarder()),
       capture_(plant, self, io, clock(), forwarder(), feeds_, std::bind_front(&NodeRole::open_input, this)),
@@ -41,6 +47,7 @@ void NodeRole::take_edition(LocalTime now, const Plant& plant) {
   Station::take_edition(now, plant);
   head_starts_.take_edition(plant);
   feeds_.take_edition(plant);
+  plays_twins_ = plays_twins(plant, self_);
   edges_.take_edition(plant, self_);
   capture_.take_edition(plant, self_, std::bind_front(&NodeRole::open_input, this));
   frame_ends_.take_edition(plant);
@@ -93,7 +100,10 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
     capture_.poll(now, slots().may_wait() && !frame_ends_.any());
     frame_ends_.send(now, slots());
   }
-  playout_.write_ahead().follow(now, gauge().recurring_stall(), gauge().longest_stall());
+  if (plays_twins_) watch_twins(now);
+  // A twin's stalls are covered. A frame that it wrote far ahead would show the old source past a quick cut.
+  playout_.write_ahead().follow(now, plays_twins_ ? 0ns : gauge().recurring_stall(),
+                                plays_twins_ ? 0ns : gauge().longest_stall());
   playout_.set_strain(strain());
   const LocalTime frame_due = agent_.has_left()
                                   ? LocalTime::max()
@@ -110,6 +120,17 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   return std::min({frame_due, agent_due, restate_due, head_starts_.poll(now), frame_ends_.next(now),
                    mending ? repaired_ + kMendingPeriod : LocalTime::max(),
                    edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
+}
+
+// Word of a lease goes by the links, which may carry media where control does not pass. That of a twin that has
+// since died, or is beyond a partition, is stale.
+void NodeRole::watch_twins(LocalTime now) {
+  link_states().set_leased(agent_.has_lease(now));
+  agent_.give_way(now, [&](ProcessId twin) {
+    return link_states().is_leased(twin) && std::ranges::any_of(kPlanes, [&](Plane plane) {
+             return paths().hops_to(twin, plane)[self_] != Paths::kUnreachable;
+           });
+  });
 }
 
 // A take to a shed output cuts on its frame, so that its salvo does not wait or split.
@@ -133,6 +154,12 @@ bool NodeRole::begun(DestinationId destination, FlowId flow, FrameNumber frame) 
   const Feed* feed = feeds_.find(flow);
   return feed != nullptr &&
          feed->has(feed->packing().parts(frame, plant_->destinations[destination].rate).first);
+}
+
+bool NodeRole::has_reached(DestinationId destination, FlowId flow, FrameNumber frame) const {
+  const Feed* feed = feeds_.find(flow);
+  return feed != nullptr &&
+         feed->last_stored() >= feed->packing().parts(frame, plant_->destinations[destination].rate).first;
 }
 
 FrameNumber NodeRole::next_frame(DestinationId destination) const {

@@ -57,6 +57,7 @@ class NodeRole final : public Station, private MediaAccess {
   LocalTime work(LocalTime now, bool tick) override;
   void on_confirmation(LocalTime /*now*/, PortId /*port*/, Run newest) override { feeds_.confirm(newest); }
   Input* open_input(FlowId flow);
+  void watch_twins(LocalTime now);
 
   void hold(DestinationId destination, FlowId flow, FrameNumber from) override {
     shedding_.hold(now_, destination, flow, from);
@@ -66,6 +67,7 @@ class NodeRole final : public Station, private MediaAccess {
   bool has_other_stream(DestinationId destination, FlowId flow, FrameNumber frame,
                         StreamTag named) const override;
   bool begun(DestinationId destination, FlowId flow, FrameNumber frame) const override;
+  bool has_reached(DestinationId destination, FlowId flow, FrameNumber frame) const override;
   bool is_secure(DestinationId destination, FlowId flow, FrameNumber frame) const override {
     return playout_.is_shed(destination, frame) ||
            feeds_.is_secure(now_, plant_->destinations[destination], flow, frame);
@@ -80,7 +82,7 @@ class NodeRole final : public Station, private MediaAccess {
   }
   PlaneSet carriers(DestinationId destination, FlowId flow) const override;
   bool has_unfit_plane(DestinationId destination, std::span<const FlowId> route) const override {
-    return lone_planes_.leave_one(*plant_, paths(), destination, route);
+    return lone_planes_.leave_one(*plant_, paths(), self_, destination, route);
   }
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
   Strain own_strain() const override { return strain(); }
@@ -93,6 +95,7 @@ class NodeRole final : public Station, private MediaAccess {
   const Plant* plant_;
   ProcessId self_;
   bool test_signal_;
+  bool plays_twins_;
   LocalTime now_;
   LocalTime repaired_;
   std::map<FlowId, std::unique_ptr<Input>> generators_;

@@ -71,9 +71,23 @@ void Agent::set_destinations() {
 RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool last_chance) {
   const std::uint32_t slot = slots_[destination];
   if (frame < lines_[slot].attention) [[likely]] {
-    return {lines_[slot].route};
+    return {lines_[slot].gives_way ? nullptr : lines_[slot].route};
   }
-  return crosspoints_[slot].choose(frame, last_chance);
+  const RouteChoice choice = crosspoints_[slot].choose(frame, last_chance);
+  return lines_[slot].gives_way ? RouteChoice{nullptr, choice.wait} : choice;
+}
+
+void Agent::give_way(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease) {
+  const bool is_cut_off = !has_lease(now);
+  if (!is_cut_off && !gives_way_) return;
+  gives_way_ = false;
+  std::optional<std::pair<ProcessId, bool>> last;  // like destinations come together
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    const ProcessId twin = plant_->destinations[crosspoints_[slot].id()].other_than(self_);
+    if (!last || last->first != twin) last = {twin, is_cut_off && twin != self_ && has_a_lease(twin)};
+    lines_[slot].gives_way = last->second;
+    gives_way_ = gives_way_ || last->second;
+  }
 }
 
 bool Agent::awaits_take(DestinationId destination, FrameNumber frame) {
@@ -154,7 +168,7 @@ void Agent::time_fetches(LocalTime now, bool after_backfill) {
 }
 
 bool Agent::is_mine(DestinationId destination) const {
-  return destination < slots_.size() && plant_->destinations[destination].node == self_;
+  return destination < slots_.size() && plant_->destinations[destination].plays_on(self_);
 }
 
 // Formats are left to playout, which marks a level that its flow does not fit, as a first route may not.

@@ -75,6 +75,9 @@ class Agent final : public Switcher {
   }
 
   // Whether the node has two-way contact with a replica that has a quorum.
+  // A node with no lease may not hear of takes. So it leaves each output to its twin, if that `has_a_lease`.
+  void give_way(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease);
+
   bool has_lease(LocalTime now) const { return contacts_.lessor(now) != nullptr; }
 
   // What a destination of this node plays. Null until the registry has given it a route.
@@ -117,6 +120,7 @@ class Agent final : public Switcher {
     bool needs_new_frame = false;
     bool has_played = false;  // a frame with no mark
     bool awaits_vouching = false;
+    bool gives_way = false;       // to its twin, so it outputs nothing
     bool put_off = false;         // it is to be refreshed
     std::uint16_t within_us = 0;  // if it is `bounded`
   };
@@ -185,6 +189,7 @@ class Agent final : public Switcher {
   Arrivals arrivals_{media_};
   ArmedSalvos armed_{media_, channel_};
   OpenSalvos open_{plant_, media_, channel_, std::bind_front(&Agent::crosspoint, this)};
+  bool gives_way_ = false;  // any line does
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
   std::vector<Reported> reported_;

@@ -69,6 +69,7 @@ void Crosspoint::replace_timeline(Timeline timeline, PlantTime now) {
     runs_.clear();
     active_.clear();
   }
+  const bool follows_twin = spec_.twin && !active_.empty() && !astray();
   const FrameNumber next = media_.next_frame(id_);
   if (active_.empty() || next < started_) {  // or the time has gone back
     started_ = next;
@@ -108,6 +109,7 @@ void Crosspoint::replace_timeline(Timeline timeline, PlantTime now) {
     runs_[i].displaced = true;
   }
   if (active_.empty()) start(next);
+  if (follows_twin) follow_twin();
   follow_tags();
   note_misses(std::max(media_.unwritten_from(id_), started_));
 }
@@ -305,7 +307,7 @@ bool Crosspoint::awaits_take(FrameNumber frame) {
   return !has_first_try(frame) && std::ranges::count(hints_, frame, &Hint::rescued) != 0;
 }
 
-bool Crosspoint::lacks_media(FrameNumber frame) { return has_first_try(frame) && !prepare_cut(frame, true); }
+bool Crosspoint::lacks_media(FrameNumber frame) { return has_first_try(frame) && !prepare_cut(frame, true, false); }
 
 // A source that has made a take miss once is not waited for again.
 bool Crosspoint::has_first_try(FrameNumber frame) {
@@ -327,7 +329,7 @@ bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
 }
 
 // The takes of one frame fire together or not at all.
-bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
+bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance, bool counts_on_twin) {
   cut_ = active_;
   cut_tags_ = active_tags_;
   FlowId lacking = kNoFlow;
@@ -356,6 +358,7 @@ bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
     if (flow == kNoFlow) continue;
     hold(flow, frame);  // held already, unless the node has stalled
     if (is_ready(level, frame) || (last_chance && cuts_without(*setter, level))) continue;
+    if (last_chance && counts_on_twin && leaves_to_twin(*setter, flow, frame)) continue;
     runs_[*setter].short_of_media = true;
     runs_[*setter].lacking = lacking = flow;
   }
@@ -491,7 +494,7 @@ void Crosspoint::note_misses(FrameNumber next) {
       return take.repair ? !astray() : (own & ~later).none();
     };
     if (!has_fired(i) && take.frame < next && is_left_nothing(fired)) run.become(unplayed(i));
-    if (take.frame < next && run.state == TakeState::accepted) miss(i);
+    if (take.frame < next && run.state == TakeState::accepted && !joins_twin_late(i, next)) miss(i);
     if (has_missed(run.state)) {
       const TakeState missing = is_left_nothing(passed) ? TakeState::overtaken : TakeState::missed;
       if (run.state != missing) run.become(missing);
@@ -594,7 +597,7 @@ void Crosspoint::hold(FlowId flow, FrameNumber from) {
   const auto held = std::ranges::find(holds_, flow, &Hold::flow);
   if (held == holds_.end()) {
     media_.hold(id_, flow, from);
-    holds_.push_back({flow, from, true});
+    holds_.push_back({flow, from, true, media_.next_frame(id_)});
     return;
   }
   held->needed = true;

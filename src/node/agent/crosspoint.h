@@ -109,6 +109,7 @@ class Crosspoint {
     FlowId flow = kNoFlow;
     FrameNumber from;
     bool needed = false;
+    FrameNumber since = {};  // the next frame, when it was first held
   };
 
   void replace_timeline(Timeline timeline, PlantTime now);
@@ -127,7 +128,7 @@ class Crosspoint {
   void look_ahead(FrameNumber frame);
   FrameNumber joins_on(const Take& take) const;
   bool fires_on(std::size_t take, FrameNumber frame) const;
-  bool prepare_cut(FrameNumber frame, bool last_chance);
+  bool prepare_cut(FrameNumber frame, bool last_chance, bool counts_on_twin = true);
   bool is_ready(std::size_t level, FrameNumber frame) const;
   bool has_first_try(FrameNumber frame);
   bool leave_out_starved(FrameNumber frame);
@@ -144,6 +145,11 @@ class Crosspoint {
   void explain_miss(std::size_t take, pb::Miss& miss) const;
   bool astray() const;
   void hold(FlowId flow, FrameNumber from);
+
+  // In crosspoint_twin.cpp.
+  bool leaves_to_twin(std::size_t take, FlowId flow, FrameNumber frame) const;
+  bool joins_twin_late(std::size_t take, FrameNumber next) const;
+  void follow_twin();
 
   DestinationId id_;
   Destination spec_;  // a copy, so that no edition of the plant is kept for it

@@ -27,7 +27,7 @@ PlaneSet planes_too_late(const Plant& plant, const Paths& paths, const Destinati
 
 }  // namespace
 
-bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId destination,
+bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, ProcessId self, DestinationId destination,
                            std::span<const FlowId> route) {
   const bool edited = std::exchange(edition_, plant.edition.number()) != plant.edition.number();
   if (edited || !ranking_) {
@@ -43,12 +43,13 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, DestinationId
   }
   Known& known = known_[destination];
   if (!std::ranges::equal(known.route, route)) {
-    const PlaneSet late = planes_too_late(plant, paths, plant.destinations[destination], route);
-    const AlignedFlows aligned = aligned_flows(plant.destinations[destination], route);
+    const Destination spec = plant.destinations[destination].alone_on(self);
+    const PlaneSet late = planes_too_late(plant, paths, spec, route);
+    const AlignedFlows aligned = aligned_flows(spec, route);
     const auto fails = [&](Plane plane) {
       return would_mute(plant, paths, {aligned.data(), aligned.size()},
-                        plant.destinations[destination].tolerance, plane) ||
-             would_lean_too_far(plant, paths, plant.destinations[destination], route, plane);
+                        spec.tolerance, plane) ||
+             would_lean_too_far(plant, paths, spec, route, plane);
     };
     known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, fails)};
   }

@@ -13,7 +13,7 @@ namespace fabric {
 class LonePlanes {
  public:
   // One would bring it too late, or leave the bounds of two of its clocks too wide.
-  bool leave_one(const Plant& plant, const Paths& paths, DestinationId destination,
+  bool leave_one(const Plant& plant, const Paths& paths, ProcessId self, DestinationId destination,
                  std::span<const FlowId> route);
 
  private:

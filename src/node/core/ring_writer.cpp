@@ -69,7 +69,7 @@ RingWriter::RingWriter(const Plant& plant, ProcessId self, Io& io)
   std::vector<DestinationId> first = plant.processes[self].destinations;
   std::erase_if(first, [&](DestinationId id) { return id >= next_added_; });
   for (const auto& [id, vacancy] : plant.edition.vacancies) {
-    if (vacancy.node == self) first.insert(std::ranges::lower_bound(first, id), id);
+    if (vacancy.node == self || vacancy.twin == self) first.insert(std::ranges::lower_bound(first, id), id);
   }
   // Though none of them stays, since their names may have been left in the ring while this node was down.
   if (first.empty()) return;

@@ -50,11 +50,12 @@ void Edges::set_outputs(const Plant& plant, ProcessId self) {
     const Destination& destination = plant.destinations[id];
     for (std::uint32_t level = 0; level < destination.levels.size(); ++level) {
       if (!destination.levels[level].output) continue;
-      const std::string cname = destination.name + "@" + node.name;
+      const std::string cname = destination.name + "@" + plant.processes[destination.node].name;
+      const Level sent = edge::as_sent_by(destination, destination.levels[level], self);
       const std::uint32_t ssrc =
-          edge::ssrc_of(plant, self, "output " + destination.name + '\n' + destination.levels[level].name);
+          edge::ssrc_of(plant, destination.node, "output " + destination.name + '\n' + destination.levels[level].name);
       if (std::unique_ptr<edge::Paced> paced = pace(destination.levels[level].format)) {
-        edge::RtpOutput output(destination, destination.levels[level], cname, paced->outbox(), ssrc,
+        edge::RtpOutput output(destination, sent, cname, paced->outbox(), ssrc,
                                paced->counts());
         output.pacer().watch_departures();
         output.take_turns(0, 1);
@@ -65,7 +66,7 @@ void Edges::set_outputs(const Plant& plant, ProcessId self) {
         continue;
       }
       levels_.push_back({id, level, destination.levels[level].format.essence == Essence::audio});
-      outputs_.emplace_back(destination, destination.levels[level], cname, outbox(), ssrc, counts_);
+      outputs_.emplace_back(destination, sent, cname, outbox(), ssrc, counts_);
     }
   }
   for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].take_turns(i, outputs_.size());
@@ -103,7 +104,9 @@ std::size_t Edges::first_level(DestinationId destination) const {
 
 void Edges::write(const OutputFrame& frame) {
   for (PacedOutput& each : paced_outputs_) {
-    if (each.level.destination != frame.destination) continue;
+    if (each.level.destination != frame.destination ||
+        each.output.withholds(frame.levels[each.level.level].mark))
+      continue;
     const std::lock_guard held(*each.paced);
     each.output.write(frame.frame, {frame.levels[each.level.level].bytes});
     each.paced->outbox().send();
@@ -113,6 +116,7 @@ void Edges::write(const OutputFrame& frame) {
   for (; i < levels_.size() && levels_[i].destination == frame.destination; ++i) {
     if (i + 2 < outputs_.size()) prefetch<true>(&outputs_[i + 2], sizeof(edge::RtpOutput));
     const OutputLevel& level = frame.levels[levels_[i].level];
+    if (outputs_[i].withholds(level.mark)) continue;
     due_[i] = outputs_[i].write(
         frame.frame, levels_[i].audio ? shared_.of(frame.frame, level) : edge::Content{level.bytes});
   }

@@ -20,12 +20,15 @@ std::string output_sdp(const Plant& plant, DestinationId id, std::span<const Lev
     const Process& node = plant.processes[destination.node];
     SdpStream stream =
         sdp_stream(level.format, *level.output, level.name, edge::output_delay(destination, level.format));
+    const Process& second = plant.processes[destination.twin.value_or(destination.node)];
     stream.sender = address_of_leg(node, 0);
+    if (!level.second_output && address_of_leg(second, 0) != stream.sender)
+      stream.sender += " " + address_of_leg(second, 0);
     if (level.format.essence == Essence::video) stream.colour = common_colour(plant, level.format, spares);
     streams.push_back(stream);
     if (!level.second_output) continue;
     stream.address = *level.second_output;
-    stream.sender = address_of_leg(node, 1);
+    stream.sender = address_of_leg(second, 1);
     stream.duplicates = std::exchange(stream.mid, level.name + "-blue");
     streams.push_back(stream);
   }

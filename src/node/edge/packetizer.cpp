@@ -125,6 +125,14 @@ void Packetizer::begin_frame() {
   if (next_sample_ + static_cast<std::int64_t>(carried_.size() / format_.instant_bytes()) == first) return;
   carried_.clear();
   next_sample_ = first;
+  if (!counts_gaps_) return;
+  // Packets that are numbered by the time must also be cut by it, so that twins' are the same.
+  const std::int64_t packet = format_.samples_per_packet;
+  const std::int64_t odd = (packet - first.value % packet) % packet;
+  Bytes& samples = frames_.front().content;
+  const std::size_t dropped = std::min<std::size_t>(odd, samples.size() / format_.instant_bytes());
+  samples = samples.subspan(dropped * format_.instant_bytes());
+  next_sample_ = first + static_cast<std::int64_t>(dropped);
 }
 
 void Packetizer::find_next() {

@@ -19,10 +19,17 @@ constexpr std::int64_t kPacketsInAWakeUp = 400;
 
 }  // namespace
 
+Level as_sent_by(const Destination& destination, Level level, ProcessId node) {
+  if (!destination.twin || !level.second_output) return level;
+  if (node == destination.twin) level.output = level.second_output;
+  level.second_output.reset();
+  return level;
+}
+
 RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox,
                      std::uint32_t ssrc, Counts& counts)
     : packets_(level.format, output_delay(destination, level.format),
-               {level.output.value_or(EdgeAddress{}).payload_type, ssrc},
+               {level.output.value_or(EdgeAddress{}).payload_type, ssrc, destination.twin.has_value()},
                second_line_of(destination.levels, &Level::format)),
       spacing_(packets_.spacing()),
       to_(level.output.value_or(EdgeAddress{})),
@@ -31,6 +38,7 @@ RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::st
       dice_(packets_.ssrc()),
       counts_(counts),
       essence_(level.format.essence),
+      is_twin_(destination.twin.has_value()),
       cname_(std::move(cname)),
       rate_(destination.rate),
       beyond_offset_(packets_.delay() - destination.link_offset),

@@ -3,17 +3,24 @@
 
 #include <random>
 
+#include "base/media/mark.h"
 #include "node/edge/counts.h"
 #include "node/edge/outbox.h"
 #include "node/edge/packetizer.h"
 
 namespace fabric::edge {
 
+// The level with only the legs that this node sends. Of two, each twin sends one.
+Level as_sent_by(const Destination& destination, Level level, ProcessId node);
+
 // Decides when packets leave, and reports on them. Cuts and marks change nothing but the content.
 class RtpOutput {
  public:
   RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox,
             std::uint32_t ssrc, Counts& counts);
+
+  // A receiver keeps the first copy of a packet, so a twin's black would win over the other's picture.
+  bool withholds(Mark mark) const { return is_twin_ && mark > Mark::unrouted; }
 
   void follow_offset(const Destination& destination) { offset_changes_ = destination.offset_changes; }
 
@@ -55,6 +62,7 @@ class RtpOutput {
   std::minstd_rand dice_;
   Counts& counts_;
   Essence essence_;
+  bool is_twin_;
   std::string cname_;
   Rate rate_;
   Nanos beyond_offset_;  // the rest of its delay

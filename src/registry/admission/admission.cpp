@@ -200,8 +200,22 @@ bool Admission::is_in_time(const Destination& destination, Nanos leeway) const {
   return !readiness(plant_, destination, route).unmet;
 }
 
+// Both twins must have room. But one that is out of reach just now refuses nothing.
 Admitted Admission::check(DestinationId id, const Route& route) {
   const Destination& destination = plant_.destinations[id];
+  if (!destination.twin) return check(destination, route);
+  const Destination second = destination.alone_on(*destination.twin);
+  const auto may_pass = [](const Admitted& verdict) { return verdict.unreachable || verdict.slow; };
+  Admitted twins = check(second, route);
+  if (!twins.refusal.empty() && !may_pass(twins)) return twins;
+  Admitted own = check(destination, route);
+  if (!twins.refusal.empty()) return own;
+  if (may_pass(own)) return check(second, route);  // again, since add_backfill reads the last survey
+  own.fetch = std::ranges::max(own.fetch, twins.fetch, {}, &Fetch::round_trip);
+  return own;
+}
+
+Admitted Admission::check(const Destination& destination, const Route& route) {
   Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(plant_, route)};
   if (!result.refusal.empty()) return result;
   clear_survey();
@@ -239,9 +253,16 @@ Admitted Admission::check(DestinationId id, const Route& route) {
 }
 
 Outlook Admission::check_prospects(DestinationId id, const Route& route) {
+  const Destination& destination = plant_.destinations[id];
+  Outlook own = check_prospects(destination, route);
+  if (!destination.twin) return own;
+  const Outlook twins = check_prospects(destination.alone_on(*destination.twin), route);
+  return {own.refusal.empty() ? twins.refusal : own.refusal, own.overbooked || twins.overbooked};
+}
+
+Outlook Admission::check_prospects(const Destination& destination, const Route& route) {
   Outlook outlook;
   const Route flows = whole_flows(route);
-  const Destination& destination = plant_.destinations[id];
   for (const Prospect& prospect : books_.prospects(books_.most_load(route.size()))) {
     std::vector<FlowTrees::Demand> demands;
     for (const FlowId flow : std::set(flows.begin(), flows.end())) {
@@ -260,6 +281,13 @@ Outlook Admission::check_prospects(DestinationId id, const Route& route) {
 
 std::optional<Admitted> Admission::check_roughly(DestinationId id, const Route& route, std::size_t flows) {
   const Destination& destination = plant_.destinations[id];
+  if (destination.twin && !check_roughly(destination.alone_on(*destination.twin), route, flows))
+    return std::nullopt;
+  return check_roughly(destination, route, flows);
+}
+
+std::optional<Admitted> Admission::check_roughly(const Destination& destination, const Route& route,
+                                                 std::size_t flows) {
   const std::int64_t load = books_.most_load(flows);
   if (load > kLightLoad || !check_formats(destination, route).empty()) return std::nullopt;
   const std::int64_t room = books_.room(2 * load);
@@ -395,7 +423,9 @@ Nanos Admission::time_for(Backfill backfill) const {
 
 void Admission::post(DestinationId id, FlowId flow, Books::Kind kind, Use use) {
   const Destination& destination = plant_.destinations[id];
-  if (flow != kNoFlow) books_.post({whole_flow(flow), destination.node, destination.planes, kind, use});
+  if (flow == kNoFlow) return;
+  for (const ProcessId node : destination.nodes())
+    books_.post({whole_flow(flow), node, destination.planes, kind, use});
 }
 
 void Admission::reserve(DestinationId id, FlowId flow, Use use) { post(id, flow, Books::Kind::reserve, use); }
@@ -406,6 +436,13 @@ void Admission::keep(DestinationId id, FlowId flow) { post(id, flow, Books::Kind
 
 std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow, bool two_clocks) {
   const Destination& destination = plant_.destinations[id];
+  const std::optional<Fetch> own = fetch_time(destination, flow, two_clocks);
+  if (!destination.twin) return own;
+  const auto twins = fetch_time(destination.alone_on(*destination.twin), flow, two_clocks);
+  return !own || (twins && twins->round_trip > own->round_trip) ? twins : own;
+}
+
+std::optional<Fetch> Admission::fetch_time(const Destination& destination, FlowId flow, bool two_clocks) {
   clear_survey();
   survey_flow(destination, whole_flow(flow), two_clocks);
   return fastest_fetch(0, readiness(plant_, destination, transits_).late);

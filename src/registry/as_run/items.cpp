@@ -78,7 +78,8 @@ bool is_before(const Item& one, const Item& other) {
 }
 
 bool supersedes(const Item& one, const Item& other) {
-  return one.kind() == Item::TAKE && rank_of(one) > rank_of(other);
+  if (one.kind() != Item::TAKE) return one.twin().empty() && !other.twin().empty();  // both twins lacked it
+  return rank_of(one) > rank_of(other);
 }
 
 void put_in_order(Items& items) {

@@ -65,7 +65,7 @@ std::optional<Destination> output_of(const Plant& plant, ProcessId from, const p
     return frame > 0 && frame < first_due(output, kEndOfTime).value;
   };
   const bool is_sound =
-      output.node == from && output.rate.num > 0 && output.rate.den > 0 &&
+      output.plays_on(from) && output.rate.num > 0 && output.rate.den > 0 &&
       run.marked_level() < output.levels.size() && run.sources_size() <= std::ssize(output.levels) &&
       is_routed(decode_flows(run.active())) && is_a_frame(run.first_frame()) && is_a_frame(run.last_frame());
   return is_sound ? std::optional(std::move(output)) : std::nullopt;
@@ -112,17 +112,31 @@ void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
 
 void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Report& report) {
   for (const pb::Blemish& start : report.starts()) {
-    if (const auto output = output_of(plant_, from, start))
-      add_routed(add(Item::STARTED, node, *output, start, ""), *output, start.sources());
+    const auto output = output_of(plant_, from, start);
+    if (!output) continue;
+    add_routed(add(Item::STARTED, node, *output, start, ""), *output, start.sources());
+    leave_to_twin(out_.size() - 1, *output, from);
   }
   for (const pb::Blemish& run : report.blemishes()) {
-    if (const auto output = output_of(plant_, from, run)) note_run(node, *output, run);
+    const auto output = output_of(plant_, from, run);
+    if (!output) continue;
+    const std::size_t first_item = out_.size();
+    note_run(node, *output, run);
+    if (!output->twin) continue;
+    leave_to_twin(first_item, *output, from);
+    for (const pb::Blemish& part : twin_runs_.add(*output, from, run)) note_run(node, *output, part);
   }
   for (const pb::Blemish& stop : report.stops()) {
     if (const auto output = output_of(plant_, from, stop))
       add_routed(add(Item::REMOVED, node, output->name, decode_time(stop.stopped()), kWhyRemoved), *output,
                  stop.sources());
   }
+}
+
+// The items from that one on are of one node alone.
+void Outages::leave_to_twin(std::size_t first_item, const Destination& output, ProcessId node) {
+  for (std::size_t at = first_item; output.twin && at < out_.size(); ++at)
+    out_[at].set_twin(plant_.processes[output.other_than(node)].name);
 }
 
 void Outages::on_moves(Moves moves) {
@@ -201,12 +215,13 @@ void Outages::note_return(ProcessId node, const pb::Report& report) {
   for (const pb::Blemish& start : report.starts())
     (start.first_frame() == 0 ? yet_to_start : started).insert(start.destination());
   for (const DestinationId id : plant_.processes[node].destinations) {
-    const Observation& seen = *evidence_.observation(id);
+    const Observation& seen = *evidence_.observation(id, node);
     if (!is_routed(seen.active) || yet_to_start.contains(id)) continue;
     Item& item = add(Item::HEARD, plant_.processes[node].name, plant_.destinations[id].name,
                      decode_time(report.told_through()), std::string(describe(seen.mark)));
     item.set_with_start(started.contains(id));
     add_routed(item, plant_.destinations[id], source_names(plant_, id, seen.active));
+    leave_to_twin(out_.size() - 1, plant_.destinations[id], node);
   }
 }
 
@@ -244,7 +259,9 @@ void Outages::note_silence(const std::string& node, const Stretch& ended) {
       const bool is_wanted =
           id < state_.destinations() &&
           is_routed(wanted_at(state_.timeline(id), first_due(plant_.destinations[id], time)));
+      const std::size_t first_item = out_.size();
       if (is_wanted || is_routed(evidence_.observation(id)->active)) note(id, plant_.destinations[id].name);
+      leave_to_twin(first_item, plant_.destinations[id], found->second);
     }
   }
   for (const Moved& each : moved_) {

@@ -5,6 +5,7 @@
 #include "registry/as_run/accounts.h"
 #include "registry/as_run/items.h"
 #include "registry/as_run/removals.h"
+#include "registry/as_run/twin_runs.h"
 #include "registry/evidence/evidence.h"
 #include "registry/state/state.h"
 
@@ -71,6 +72,7 @@ class Outages {
   void note_silence(const std::string& node, const Stretch& ended);
   void note_outputs(ProcessId from, const std::string& node, const pb::Report& report);
   void note_run(const std::string& node, const Destination& output, const pb::Blemish& run);
+  void leave_to_twin(std::size_t first_item, const Destination& output, ProcessId node);
   void note_never_heard(PlantTime now, PlantTime watching_from);
 
   const Plant& plant_;
@@ -79,6 +81,7 @@ class Outages {
   Items& out_;
   Accounts& heard_;
   Accounts accounts_;
+  TwinRuns twin_runs_;
   std::map<std::string, FirstWord> first_words_;
   std::map<std::string, Latest> hearing_;  // the nodes that have reported lately
   std::map<std::string, std::shared_ptr<const pb::AsRunAccount::Unplayed>>

@@ -62,9 +62,22 @@ Silences::Edges Silences::edges_of(const Account& account, const Spans& watched)
   return edges;
 }
 
+// Whether the other twin has given an account of that time, or is about to. Twins that start together both say so.
+bool Silences::twin_speaks(const Item& item) const {
+  const auto twin = nodes_.find(item.twin());
+  if (twin == nodes_.end()) return false;
+  const Nanos before = item.kind() == Item::STARTED || item.kind() == Item::HEARD ? timing::kContact : 0ns;
+  return std::ranges::any_of(twin->second.account.stretches(), [&](const Stretch& stretch) {
+    const Nanos coming = stretch.endings.empty() && item.kind() != Item::UNHEARD ? kLongestSilence : 0ns;
+    return stretch.run != Stretch::kNeverHeard && stretch.from + before.count() <= item.time() &&
+           item.time() < stretch.through + coming.count();
+  });
+}
+
 // Those that 0.7.0 stored name no node, and stand as they are.
 bool Silences::shows(const Item& item) const {
   if (item.node().empty()) return true;
+  if (!item.twin().empty() && twin_speaks(item)) return false;
   const auto found = nodes_.find(item.node());
   if (item.edition() != 0)
     return found == nodes_.end() || !found->second.account.saw_change(item.time(), item.edition());

@@ -27,6 +27,7 @@ class Silences {
     Spans inexact;  // where stretches have been dropped, so that every item stands
   };
 
+  bool twin_speaks(const Item& item) const;
   static Edges edges_of(const Account& account, const Spans& watched);
 
   std::map<std::string, Edges> nodes_;

@@ -5,6 +5,7 @@
 #include "control/digest.h"
 #include "registry/planning/sources.h"
 #include "registry/planning/trust.h"
+#include "registry/planning/twins.h"
 
 namespace fabric::registry {
 namespace {
@@ -103,8 +104,9 @@ void Arming::ask(Salvo& salvo, Plan& plan) {
   const SalvoRequest& request = *salvo.request;
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
     salvo.armed.routes.push_back(plan.result.routes[i].state == TakeState::accepted);
-    if (salvo.armed.routes.back())
-      salvo.armed.unready.insert(context_.plant.destinations[request.routes[i].destination].node);
+    if (!salvo.armed.routes.back()) continue;
+    const PlayingNodes nodes = context_.plant.destinations[request.routes[i].destination].nodes();
+    salvo.armed.unready.insert(nodes.begin(), nodes.end());
   }
   plan.round = salvo.round = context_.io.random() | 1U;
   plan.seconding = false;  // so the followers ask too, for a node that this replica cannot reach
@@ -164,6 +166,7 @@ void Arming::on_ready(ProcessId node, const pb::Ready& ready) {
   if (found == salvos_.end() || found->second.round != ready.round()) return;
   Armed& armed = found->second.armed;
   if (armed.unready.erase(node) == 0) return;
+  drop_covered(context_.plant, *found->second.request, armed.routes, armed.unready);
   const PlantTime now = context_.time();
   // A node whose clock is far out must not put the others off.
   armed.written = std::max(armed.written, std::min(decode_time(ready.written()), now + timing::kHintWait));

@@ -42,7 +42,7 @@ void note_heard(const Context& context, std::span<const DestinationId> locked, p
 // A node that does not hear of a change fires the takes of the destinations that it removes.
 void note_unheard(const Context& context, pb::SalvoEntry& edition) {
   for (const DestinationId id : context.state.busy().all()) {
-    if (context.evidence.age(context.plant.destinations[id].node) > timing::kContact)
+    if (context.evidence.age(context.node_for(id)) > timing::kContact)
       edition.add_heard()->set_destination(id);
   }
 }

@@ -57,7 +57,7 @@ void Hearsay::answer(ProcessId leader, const pb::Hearsay& question) {
 }
 
 ReportedTake Hearsay::of(DestinationId destination, const Take& take) const {
-  const auto inquiry = inquiries_.find(context_.plant.destinations[destination].node);
+  const auto inquiry = inquiries_.find(context_.node_for(destination));
   if (inquiry == inquiries_.end()) return {};
   for (const auto& [replica, answer] : inquiry->second.answers) {
     const ReportedTake reported = answer.reports.of(context_.plant, context_.era(), destination, take);

@@ -2,6 +2,7 @@
 
 #include "control/digest.h"
 #include "registry/planning/trust.h"
+#include "registry/planning/twins.h"
 #include "registry/planning/warnings.h"
 
 namespace fabric::registry {
@@ -28,10 +29,11 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
   Salvo& salvo = salvos_[key] = {.opens = opens, .bound = result.time, .alone = alone};
   for (const RouteResult& route : result.routes) {
     if (!is_pending(route.state) || route.destination == kNoDestination) continue;
-    salvo.parties[context_.plant.destinations[route.destination].node].destinations.push_back(
-        route.destination);
-    Open& open = open_[route.destination];
-    open = {open.salvos + 1, std::max(open.bound, result.time)};
+    for (const ProcessId node : context_.plant.destinations[route.destination].nodes()) {
+      salvo.parties[node].destinations.push_back(route.destination);
+      Open& open = open_[route.destination];
+      open = {open.salvos + 1, std::max(open.bound, result.time)};
+    }
   }
   Nanos way{0};
   for (const auto& [node, party] : salvo.parties) way = std::max(way, way_to(node));
@@ -121,10 +123,16 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
   holds_pick ? name(key, salvo, held, !salvo.alone) : decide(key, salvo);
 }
 
+bool Picker::has_ready_twins(const Salvo& salvo, ProcessId node) const {
+  return is_covered(context_.plant, node, salvo.parties.at(node).destinations,
+                    [&](ProcessId twin) { return salvo.parties.at(twin).ready; });
+}
+
 // Only the leader that proposed it knows that a silent node holds no pick.
 void Picker::decide(SalvoKey key, Salvo& salvo) {
   const auto is_awaited = [&](const auto& each) {
-    return !each.second.ready && !(salvo.own && is_past_waiting_for(context_, each.first));
+    return !each.second.ready &&
+           !(salvo.own && (is_past_waiting_for(context_, each.first) || has_ready_twins(salvo, each.first)));
   };
   if (!salvo.alone && std::ranges::none_of(salvo.parties, is_awaited)) {
     name(key, salvo, soonest(salvo), true);
@@ -162,10 +170,16 @@ PlantTime Picker::soonest(const Salvo& salvo) const {
   const PlantTime now = context_.time_after_work();
   PlantTime time = std::max(salvo.opens, salvo.written + 1ns);
   std::vector<std::pair<ProcessId, PlantTime>> reached;
+  const auto reach = [&](ProcessId node) {
+    const Nanos delay = context_.lateness.of_node(context_.steady(), node).delay;
+    return std::pair(way_to(node) + std::max(delay, salvo.parties.at(node).detour), node);
+  };
   for (const auto& [node, party] : salvo.parties) {
-    if (!party.ready) continue;
-    const Nanos delay = std::max(context_.lateness.of_node(context_.steady(), node).delay, party.detour);
-    reached.emplace_back(node, now + way_to(node) + delay);
+    const auto is_quicker = [&, node = node](ProcessId twin) {
+      return salvo.parties.at(twin).ready && reach(twin) < reach(node);
+    };
+    if (!party.ready || is_covered(plant, node, party.destinations, is_quicker)) continue;
+    reached.emplace_back(node, now + reach(node).first);
     for (const DestinationId id : party.destinations)
       time = std::max(time, instant_for(plant.destinations[id], reached.back().second));
   }
@@ -202,6 +216,7 @@ void Picker::name(SalvoKey key, Salvo& salvo, PlantTime time, bool tells_nodes) 
   picked.set_time(epoch_ns(time));
   const bool has_waited = !salvo.called_off && (salvo.own || time == salvo.bound);
   for (const auto& [node, party] : salvo.parties) {
+    if (has_ready_twins(salvo, node)) continue;
     for (std::size_t i = 0; has_waited && !party.ready && i < party.destinations.size(); ++i) {
       pb::Note& warning = *picked.add_warnings();
       warning.set_route(party.destinations[i]);

@@ -65,6 +65,7 @@ class Picker {
   void find_all();
   Salvo& add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone);
   void release(Salvo& salvo);
+  bool has_ready_twins(const Salvo& salvo, ProcessId node) const;
   void decide(SalvoKey key, Salvo& salvo);
   Nanos way_to(ProcessId node) const;
   PlantTime soonest(const Salvo& salvo) const;

@@ -229,6 +229,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
       StatusSnapshot::Contents{
           .timelines = context.same_plant() ? context.state.freeze_timelines() : Timelines{},
           .observations = context.evidence.freeze_observations(),
+          .twins_observations = context.evidence.freeze_twins_observations(),
           .latest = std::move(latest),
           .taken = context.steady(),
           .time = asked,

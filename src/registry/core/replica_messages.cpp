@@ -24,7 +24,7 @@ SalvoResult with_foreign_names(const Plant& plant, ProcessId node, SalvoResult r
   for (RouteResult& route : result.routes) {
     if (route.destination >= plant.destinations.size()) continue;
     const Destination& destination = plant.destinations[route.destination];
-    if (destination.node == node) continue;
+    if (destination.plays_on(node)) continue;
     route.name = destination.name;
     route.destination = kNoDestination;
     for (LevelChange& change : route.levels) {

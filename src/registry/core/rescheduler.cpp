@@ -38,6 +38,8 @@ std::vector<std::pair<SalvoKey, Rescheduler::Misses>> Rescheduler::open_misses()
       const auto& takes = context_.state.timeline(id).takes;
       const auto take = std::ranges::find(takes, key, &Take::key);
       if (take == takes.end() || take->is_open() || take->named_by != report.named_by()) continue;
+      // Its twin may have cut.
+      if (context_.plant.destinations[id].twin && reports_.of(id, *take).state != TakeState::missed) continue;
       // A node whose clock has jumped ahead passes frames that are still to come.
       if (due_at(context_.plant.destinations[id], take->frame) > soon) continue;
       // Each new frame is an entry, pushes and reports, and a node with no CPU time would miss that one too.
@@ -101,10 +103,10 @@ std::set<ProcessId> Rescheduler::unheard(const Record& salvo, const Misses& miss
     const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
     const Destination& destination = context_.plant.destinations[route.destination];
     // A node that has been silent for this long is not slow but gone.
-    if (take == nullptr || context_.evidence.silent_for(destination.node, timing::kContact)) continue;
+    if (take == nullptr || context_.evidence.silent_for(context_.node_for(destination), timing::kContact)) continue;
     if (due_at(destination, take->frame) < soon &&
         reports_.of(route.destination, *take).state == TakeState::accepted)
-      nodes.insert(destination.node);
+      std::ranges::copy(destination.nodes(), std::inserter(nodes, nodes.end()));
   }
   return nodes;
 }
@@ -115,7 +117,7 @@ std::vector<DestinationId> Rescheduler::overtaken(const Record& salvo) const {
     if (route.state != TakeState::accepted) continue;
     const Destination& destination = context_.plant.destinations[route.destination];
     const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
-    if (take != nullptr && reports_.is_current(destination.node) &&
+    if (take != nullptr && reports_.is_current(context_.node_for(destination)) &&
         due_at(destination, take->frame) <= context_.time() + kWriteAhead &&
         is_one_of(reports_.of(route.destination, *take).state, {TakeState::overtaken, TakeState::replaced}))
       destinations.push_back(route.destination);
@@ -175,7 +177,7 @@ void Rescheduler::amend(const Record& salvo, const Misses& misses) {
     growths = std::max(growths, std::min(reschedules, starved > 0ns ? 2 : timing::kMostDoublings));
     rescheduled.push_back(destination);
     const auto [cause, is_new] =
-        causes.try_emplace(describe_miss(context_.plant, spec.node, report->miss()), amend.causes_size());
+        causes.try_emplace(describe_miss(context_.plant, context_.node_for(spec), report->miss()), amend.causes_size());
     if (is_new) amend.add_causes(cause->first);
     amend.add_cause_of(cause->second);
   }

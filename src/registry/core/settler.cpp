@@ -66,7 +66,7 @@ bool Settler::is_date_news() const {
 
 bool Settler::has_come_due_unheard(DestinationId id) const {
   const Destination& destination = context_.plant.destinations[id];
-  return context_.evidence.silent_for(destination.node, timing::kContact) &&
+  return context_.evidence.silent_for(context_.node_for(destination), timing::kContact) &&
          std::ranges::any_of(context_.state.timeline(id).takes, [&](const Take& take) {
            const PlantTime due = due_at(destination, take.frame);
            return due > context_.sittings.reached().latest && due <= context_.time();
@@ -77,7 +77,7 @@ void Settler::note_aired(DestinationId id, std::size_t finished, pb::SettleEntry
   const Destination& destination = context_.plant.destinations[id];
   const std::span takes(context_.state.timeline(id).takes);
   if (finished == takes.size()) return;
-  const PlantTime passed = std::max(context_.time(), context_.evidence.takes().passed_by(destination.node));
+  const PlantTime passed = std::max(context_.time(), context_.evidence.takes().passed_by(context_.node_for(destination)));
   for (const Take& take : takes.subspan(finished)) {
     if (due_at(destination, take.place) > passed) return;
     if (take.aired || !stranded_.has_been_due(id, take) || !reports_.has_ever_aired(id, take)) continue;
@@ -91,8 +91,8 @@ void Settler::inquire_if_silent(DestinationId id) {
   const Destination& destination = context_.plant.destinations[id];
   const auto& takes = context_.state.timeline(id).takes;
   if (!takes.empty() && due_at(destination, takes.front().frame) <= context_.time() &&
-      context_.evidence.silent_for(destination.node, timing::kContact))
-    reports_.hearsay().inquire(destination.node, {});
+      context_.evidence.silent_for(context_.node_for(destination), timing::kContact))
+    reports_.hearsay().inquire(context_.node_for(destination), {});
 }
 
 // The first takes of a timeline that their node is done with. It may not yet know of a withdrawal, so none

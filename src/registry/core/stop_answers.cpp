@@ -58,7 +58,7 @@ bool StopAnswers::is_past_stopping(const SalvoRequest& cancel) const {
 bool StopAnswers::awaits_node(const RouteResult& route) const {
   return route.state == TakeState::closing ||
          (route.state == TakeState::withdrawn && route.destination != kNoDestination &&
-          !context_.evidence.silent_for(context_.plant.destinations[route.destination].node,
+          !context_.evidence.silent_for(context_.node_for(route.destination),
                                         timing::kContact));
 }
 
@@ -83,7 +83,7 @@ bool StopAnswers::awaits_nodes(const Stopping& stopping) const {
       return true;
     const Destination& destination = context_.plant.destinations[route.destination];
     return due_at(destination, route.frame) > context_.time() - kTimeToAskAround ||
-           !context_.evidence.silent_for(destination.node, timing::kContact + kTimeToAskAround);
+           !context_.evidence.silent_for(context_.node_for(destination), timing::kContact + kTimeToAskAround);
   };
   if (stopping.cancel) return std::ranges::any_of(record->result.routes, awaits);
   std::set<SalvoKey> wholes;

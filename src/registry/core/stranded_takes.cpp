@@ -19,7 +19,7 @@ bool StrandedTakes::is_stranded(DestinationId destination, const Take& take) con
   if (due <= now + kLeastJump) return false;
   const bool was_near = take.was_named_soon() || take.closing;
   const ReportedTake reported =
-      due <= std::max(gone_back_from_, context_.evidence.takes().passed_by(spec.node))
+      due <= std::max(gone_back_from_, context_.evidence.takes().passed_by(context_.node_for(spec)))
           ? reports_.of(destination, take)
           : ReportedTake{};
   if (reported.report != nullptr && reported.report->due_again() != 0) return true;
@@ -57,8 +57,8 @@ bool StrandedTakes::may_have_aired(DestinationId destination, const Take& take) 
   const PlantTime due = due_at(spec, take.place);
   const PlantTime ahead = context_.time() + kLeastJump;
   if (due <= ahead || take.yields) return false;
-  if (take.aired || context_.evidence.takes().is_due_again(spec.node, destination, take.key)) return true;
-  if (has_had_its_say(spec.node)) return false;
+  if (take.aired || context_.evidence.takes().is_due_again(context_.node_for(spec), destination, take.key)) return true;
+  if (has_had_its_say(context_.node_for(spec))) return false;
   const JumpBack& logged = context_.sittings.reached().jump;
   if (is_stranded(destination, take) || (take.entry <= gone_back_after_ && due <= gone_back_from_) ||
       (take.entry <= logged.after && due <= logged.from + timing::kContact))
@@ -82,7 +82,7 @@ bool StrandedTakes::is_out_of_order(DestinationId destination, bool is_changing)
   follow_time();
   const Destination& spec = context_.plant.destinations[destination];
   const bool is_unheard = context_.steady() < nodes_heard_by_;
-  if (!(is_unheard || may_be_stranded_ || is_ahead(spec.node)) || !reports_.is_current(spec.node))
+  if (!(is_unheard || may_be_stranded_ || is_ahead(context_.node_for(spec))) || !reports_.is_current(context_.node_for(spec)))
     return false;
   const auto is_in_the_way = [&](const Take& take) {
     const PlantTime due = due_at(spec, take.place);
@@ -122,7 +122,7 @@ void StrandedTakes::look_for_stranded() {
   may_be_stranded_ = false;
   set_settings_back();
   for (const DestinationId id : context_.state.busy().all()) {
-    const ProcessId node = context_.plant.destinations[id].node;
+    const ProcessId node = context_.node_for(id);
     const auto& takes = context_.state.timeline(id).takes;
     bool is_first = true;
     for (const Take& take : takes) {

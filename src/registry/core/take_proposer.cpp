@@ -10,6 +10,7 @@
 #include "registry/planning/lost_salvos.h"
 #include "registry/planning/spare_streams.h"
 #include "registry/planning/trust.h"
+#include "registry/planning/twins.h"
 #include "registry/planning/undo.h"
 #include "registry/state/content.h"
 
@@ -166,6 +167,7 @@ bool TakeProposer::should_arm(const SalvoRequest& request, const Plan& plan) {
   if (request.require_all &&
       std::ranges::count(plan.result.routes, TakeState::accepted, &RouteResult::state) > 1)
     return true;
+  if (has_twins(context_.plant, plan)) return !forces_absent_source(request, plan);
   return !plan.flooded && !forces_absent_source(request, plan) && !trusts_forecast(context_, request, plan);
 }
 
@@ -173,7 +175,7 @@ bool TakeProposer::should_arm(const SalvoRequest& request, const Plan& plan) {
 bool TakeProposer::can_open(const SalvoRequest& request, const Plan& plan) {
   const auto is_awaited = [&](const RouteResult& route) {
     return route.state == TakeState::accepted &&
-           !is_past_waiting_for(context_, context_.plant.destinations[route.destination].node);
+           !is_past_waiting_for(context_, context_.node_for(route.destination));
   };
   return may_open(request) && plan.result.outcome == Outcome::accepted && plan.relayable == PlantTime{} &&
          plan.joins_from == PlantTime{} && std::ranges::any_of(plan.result.routes, is_awaited) &&
@@ -207,7 +209,7 @@ bool TakeProposer::awaits_reports(const ForwardedRequest& undo) {
   std::set<ProcessId> nodes;
   for (const RouteRequest& route : undo.request->routes) {
     if (route.destination < context_.plant.destinations.size() && awaits_report(route))
-      nodes.insert(context_.plant.destinations[route.destination].node);
+      nodes.insert(context_.node_for(route.destination));
   }
   std::erase_if(nodes, [&](ProcessId node) { return context_.evidence.silent_for(node, timing::kContact); });
   for (const ProcessId node : nodes) publisher_.probe(node);

@@ -13,7 +13,7 @@ inline std::string_view why_beyond_venue(const Plant& plant, ProcessId node, con
                                          bool cancel) {
   const auto is_own_route = [&](const RouteRequest& route) {
     return route.destination < plant.destinations.size() &&
-           plant.destinations[route.destination].node == node;
+           plant.destinations[route.destination].plays_on(node);
   };
   const auto is_own_setting = [&](const SettingChange& change) {
     return change.node == plant.processes[node].name;

@@ -50,23 +50,23 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
       left_stranded_.emplace(salvo.key, id);
     } else if (has_missed(said) || said == TakeState::unknown || still_ahead || in_time) {
       entry.mutable_amend()->add_withdrawn(id);
-    } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
+    } else if (overdue || context_.evidence.silent_for(context_.node_for(destination), timing::kContact)) {
       const bool is_due = due <= context_.time();
-      const bool inquired = !is_due || reports_.hearsay().inquire(destination.node, awaited_since);
+      const bool inquired = !is_due || reports_.hearsay().inquire(context_.node_for(destination), awaited_since);
       // What a node says counts only once it has taken up this epoch, a moment after its adoption.
-      const Era era = context_.evidence.of(destination.node).era;
-      const bool is_rejoining = context_.awaits_adoption(destination.node) ||
-                                context_.is_estranged(destination.node) ||
+      const Era era = context_.evidence.of(context_.node_for(destination)).era;
+      const bool is_rejoining = context_.awaits_adoption(context_.node_for(destination)) ||
+                                context_.is_estranged(context_.node_for(destination)) ||
                                 (era != Era{} && era != context_.era());
       // A replica that has since ended may have shown it as cut.
       left_to_node = is_due && inquired && can_wait &&
-                     (is_rejoining || !reports_.hearsay().is_complete(destination.node,
+                     (is_rejoining || !reports_.hearsay().is_complete(context_.node_for(destination),
                                                                       context_.time() - (due - kWriteAhead)));
       if (inquired && !left_to_node) entry.mutable_amend()->add_withdrawn(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();
     } else {
-      awaited.insert(destination.node);
+      awaited.insert(context_.node_for(destination));
     }
     if (stands || left_to_node) continue;
     if (whole) stops_.note_undecided(salvo.key);

@@ -90,7 +90,7 @@ registry::InUse strays_removed(const StatusSnapshot& status, const Plant& next, 
   for (const DestinationId id : present(status.plant().destinations)) {
     std::string cause = stray_removed(status.possible_routes(id), next, force);
     if (cause.empty()) continue;
-    found = {std::move(cause), status.age(status.plant().destinations[id].node) <= timing::kContact};
+    found = {std::move(cause), status.age(status.speaker(id)) <= timing::kContact};
     if (!found.settling) break;
   }
   return found;

@@ -191,7 +191,7 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
       const PlaneSet left = after.planes(id, route);
       const std::string cause =
           judged->empty() && plays
-              ? left_on_failing_plane(*status.contents().observations[id], route, had, left)
+              ? left_on_failing_plane(status.observation(id), route, had, left)
               : *judged;
       if (!cause.empty() && harm.objection.empty()) harm.objection = loss_of(plant.destinations[id], cause);
       loses = loses || !cause.empty();

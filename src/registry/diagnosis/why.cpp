@@ -41,7 +41,7 @@ class Inquiry {
 
   Explanation of_present(const StatusSnapshot& snapshot) {
     const DestinationStatus status = snapshot.destination(id_);
-    const Observation& seen = *snapshot.contents().observations[id_];
+    const Observation& seen = snapshot.observation(id_);
     if (!snapshot.confirmed()) {
       add({.cause = std::string(status.reason),
            .remedy = "ask another replica; if none has a quorum, start the missing ones. Outputs play on "
@@ -349,8 +349,8 @@ Explanation explain(const Plant& plant, const StatusSnapshot& status, const Anna
   if (annals.values_at(Topic::process, *at)[status.contents().self] == 0)
     return {.summary = "this replica was cut off or stalled at that time"};
 
-  const Observation& present = *status.contents().observations[destination];
-  const ProcessId node = plant.destinations[destination].node;
+  const Observation& present = status.observation(destination);
+  const ProcessId node = status.speaker(destination);
   const auto blemish = blemish_near(annals, destination, *at, annals.heard_through[node]);
   if (!blemish && *at > annals.heard_through[node] && status.process(node).alive)
     return {.summary = "its node has not yet reported on that time"};

@@ -87,7 +87,7 @@ void Chronicle::set(Topic topic, PlantTime now, std::uint32_t id, std::int64_t v
 
 void Chronicle::on_report(PlantTime now, ProcessId from, const pb::Report& report, const Evidence& evidence) {
   const auto its_own = [&](DestinationId id) {
-    return id < observed_.size() && plant_.destinations[id].node == from;
+    return id < observed_.size() && plant_.destinations[id].plays_on(from);
   };
   for (const pb::Observation& each : report.observations()) {
     if (its_own(each.destination()))
@@ -95,7 +95,7 @@ void Chronicle::on_report(PlantTime now, ProcessId from, const pb::Report& repor
   }
   if (report.decided_through() != 0) note_account(now, from, report);
   for (const pb::Blemish& each : report.blemishes()) {
-    if (its_own(each.destination())) note_blemish(each);
+    if (its_own(each.destination()) && evidence.speaker(each.destination()) == from) note_blemish(each);
   }
   const LatestReport& said = evidence.of(from);
   if (is_news(present(Topic::clock, from), said.clock_bound.count()))

@@ -2,6 +2,7 @@
 
 #include "base/io/sabotage.h"
 #include "control/codec.h"
+#include "control/timing.h"
 
 namespace fabric::registry {
 namespace {
@@ -23,6 +24,23 @@ bool fits(const Plant& plant, const Destination& destination, const Observation&
          std::ranges::all_of(seen.active, exists);
 }
 
+bool outweighs(const TwinWord& one, const TwinWord& other) {
+  if (std::max(one.age, other.age) > timing::kContact) return one.age < other.age;
+  const bool differ = one.seen.active != other.seen.active;
+  const auto weight = [&](const TwinWord& word) {
+    return std::tuple(word.seen.mark == Mark::none, !word.seen.unsent, word.seen.losses.frames == 0,
+                      differ ? word.report.decided_through : PlantTime{}, word.seen.protection);
+  };
+  return weight(one) > weight(other);
+}
+
+ProcessId Evidence::speaker(DestinationId id) const {
+  const Destination& destination = plant_.destinations[id];
+  const auto word = [&](ProcessId node) { return TwinWord{*observation(id, node), of(node), age(node)}; };
+  return destination.twin && outweighs(word(*destination.twin), word(destination.node)) ? *destination.twin
+                                                                                        : destination.node;
+}
+
 Evidence::Evidence(const Plant& plant, std::uint64_t run, LocalTime now)
     : plant_(plant), clock_(run, now), listening_since_(clock_.now()) {
   take_edition();
@@ -39,9 +57,11 @@ void Evidence::take_edition() {
   edition_ = plant_.edition.number();
   takes_.forget_removed(plant_);
   const auto nothing = std::make_shared<const Observation>();
-  while (observations_.size() < plant_.destinations.size()) observations_.push_back(nothing);
-  for (DestinationId id = 0; id < observations_.size(); ++id) {
-    if (plant_.destinations[id].removed) observations_.set(id, nothing);
+  for (Observations* table : {&observations_, &twins_observations_}) {
+    while (table->size() < plant_.destinations.size()) table->push_back(nothing);
+    for (DestinationId id = 0; id < table->size(); ++id) {
+      if (plant_.destinations[id].removed) table->set(id, nothing);
+    }
   }
 }
 
@@ -106,7 +126,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
 void Evidence::observe(ProcessId from, const pb::Observation& observation) {
   if (observation.destination() >= plant_.destinations.size()) return;
   const Destination& destination = plant_.destinations[observation.destination()];
-  if (destination.node != from) return;
+  if (!destination.plays_on(from)) return;
 
   Observation seen{.active = decode_flows(observation.active()),
                    .mark = decode_enum(observation.mark(), kLastMark),
@@ -123,7 +143,8 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
                    .loss_spells = {static_cast<std::uint8_t>(observation.red_loss_spells()),
                                    static_cast<std::uint8_t>(observation.blue_loss_spells())}};
   if (!fits(plant_, destination, seen)) seen = {};
-  observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
+  Observations& table = from == destination.twin ? twins_observations_ : observations_;
+  table.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
 }
 
 }  // namespace fabric::registry

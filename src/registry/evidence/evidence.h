@@ -63,6 +63,16 @@ struct LatestReport {
 // Whether it has the destination's levels, and only flows that exist.
 bool fits(const Plant& plant, const Destination& destination, const Observation& seen);
 
+// One twin's word on a destination.
+struct TwinWord {
+  const Observation& seen;
+  const LatestReport& report;
+  Nanos age;
+};
+
+// Whether it says more of what a receiver gets than the other does.
+bool outweighs(const TwinWord& one, const TwinWord& other);
+
 class Evidence {
  public:
   Evidence(const Plant& plant, std::uint64_t run, LocalTime now);
@@ -95,7 +105,16 @@ class Evidence {
   }
 
   const std::vector<LatestReport>& all() const { return testimony_; }
-  const std::shared_ptr<const Observation>& observation(DestinationId id) const { return observations_[id]; }
+
+  // Of twins, the one whose word counts.
+  ProcessId speaker(DestinationId id) const;
+  const std::shared_ptr<const Observation>& observation(DestinationId id) const {
+    return observation(id, speaker(id));
+  }
+  const std::shared_ptr<const Observation>& observation(DestinationId id, ProcessId node) const {
+    return node == plant_.destinations[id].twin ? twins_observations_[id] : observations_[id];
+  }
+  Observations freeze_twins_observations() { return twins_observations_.freeze(); }
   Observations freeze_observations() { return observations_.freeze(); }
 
  private:
@@ -117,6 +136,7 @@ class Evidence {
   std::vector<LatestReport> testimony_;
   TakeReports takes_;
   Observations observations_;
+  Observations twins_observations_;
 };
 
 }  // namespace fabric::registry

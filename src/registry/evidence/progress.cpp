@@ -11,7 +11,9 @@ const Take* StatusSnapshot::find_take(const registry::Record& salvo, const Route
 
 registry::ReportedTake StatusSnapshot::reported_on(DestinationId destination, const Take& take) const {
   // A node that has later entries than this replica says nothing of the takes that those have ended.
-  if (contents_.latest[plant_.destinations[destination].node].revision > contents_.revision) return {};
+  for (const ProcessId node : plant_.destinations[destination].nodes()) {
+    if (contents_.latest[node].revision > contents_.revision) return {};
+  }
   const registry::ReportedTake reported = contents_.takes.of(plant_, contents_.era, destination, take);
   // What became of one that yields depends on how those before it end, which the log works out.
   if (take.yields) return {};

@@ -105,11 +105,35 @@ void StatusSnapshot::prefetch_for(DestinationId destination) const {
   prefetch(&*contents_.timelines[destination], sizeof(Timeline));
 }
 
+registry::TwinWord StatusSnapshot::word_of(DestinationId id, ProcessId node) const {
+  const auto& table = node == plant_.destinations[id].twin ? contents_.twins_observations : contents_.observations;
+  return {*table[id], contents_.latest[node], age(node)};
+}
+
+ProcessId StatusSnapshot::speaker(DestinationId id) const {
+  const Destination& spec = plant_.destinations[id];
+  return spec.twin && outweighs(word_of(id, *spec.twin), word_of(id, spec.node)) ? *spec.twin : spec.node;
+}
+
+// Adds what the twin says that does not speak for the destination. While that plays other sources, a
+// receiver gets some of each.
+void StatusSnapshot::weigh_twin(DestinationId id, ProcessId node, DestinationStatus& status) const {
+  const auto [seen, report, age] = word_of(id, node);
+  const bool is_silent = age > timing::kContact;
+  if (is_silent || seen.mark != Mark::none || seen.losses.frames > 0 || seen.unsent) status.lost_twin = node;
+  if (status.status != Liveness::live || is_silent || seen.mark != Mark::none ||
+      std::ranges::equal(seen.active, status.wanted))
+    return;
+  status.status = Liveness::pending;
+  status.reason = "the take has not been seen to fire on one of its twins";
+}
+
 DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
   const Destination& spec = plant_.destinations[destination];
   const Wanted wanted = this->wanted(destination);
-  const Observation& seen = *contents_.observations[destination];
-  const registry::LatestReport& said = contents_.latest[spec.node];
+  const ProcessId node = speaker(destination);
+  const Observation& seen = word_of(destination, node).seen;
+  const registry::LatestReport& said = contents_.latest[node];
   const auto view = [&](const Flows& flows) {
     return flows.empty() ? unrouted(spec.levels.size()) : std::span(flows.data(), flows.size());
   };
@@ -126,8 +150,8 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     status.reason = "this replica cannot confirm with a quorum that its routes are current";
     return status;
   }
-  const bool unadopted = standing(spec.node) == registry::Standing::unadopted;
-  if (age(spec.node) > timing::kEvidenceAge) {
+  const bool unadopted = standing(node) == registry::Standing::unadopted;
+  if (age(node) > timing::kEvidenceAge) {
     status.reason = unadopted ? registry::kUnadopted : "its node has not been heard from";
     return status;
   }
@@ -145,7 +169,7 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     status.status = Liveness::pending;
     status.reason =
         seen.active.empty() ? describe(Mark::no_routes_yet) : "the take has not been seen to fire";
-    if (standing(spec.node) == registry::Standing::estranged) status.reason = registry::kEstranged;
+    if (standing(node) == registry::Standing::estranged) status.reason = registry::kEstranged;
     if (unadopted) status.reason = registry::kUnadopted;
   } else if (std::ranges::none_of(wanted.flows, is_flow)) {
     status.status = Liveness::idle;
@@ -161,6 +185,7 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
   } else {
     status.status = Liveness::live;
   }
+  if (spec.twin) weigh_twin(destination, spec.other_than(node), status);
   // Whatever else is wrong with it stays in the reason.
   if (!status.alarm.empty()) {
     status.status = Liveness::failed;

@@ -52,6 +52,7 @@ struct DestinationStatus {
   std::uint32_t number = registry::kUnnumbered;  // for panels
   std::uint32_t within_us = 0;                   // if it is `bounded`
   LossSpellCounts loss_spells{};
+  std::optional<ProcessId> lost_twin = {};  // it would not carry the output if the other failed
 };
 
 // One direction of a link whose routes need more than its capacity.
@@ -107,6 +108,7 @@ class StatusSnapshot {
   struct Contents {
     registry::Timelines timelines;  // empty unless the log's ids are the plant's
     registry::Observations observations;
+    registry::Observations twins_observations;
     std::vector<registry::LatestReport> latest;
     SteadyTime taken;
     PlantTime time;
@@ -143,6 +145,8 @@ class StatusSnapshot {
 
   const Plant& plant() const { return plant_; }
   DestinationStatus destination(DestinationId destination) const;
+  ProcessId speaker(DestinationId id) const;  // its node, or of twins the one whose word counts
+  const Observation& observation(DestinationId id) const { return word_of(id, speaker(id)).seen; }
   void prefetch_for(DestinationId destination) const;  // fetches what that will read, for a long list
   registry::Standing standing(ProcessId node) const {
     return registry::standing_of(confirmed(), contents_.latest[node].era, contents_.era,
@@ -152,7 +156,7 @@ class StatusSnapshot {
     return possible_routes(id, *contents_.timelines[id]);
   }
   registry::PossibleRoutes possible_routes(DestinationId id, const Timeline& later) const {
-    return {plant_, id, later, contents_.takes, *contents_.observations[id]};
+    return {plant_, id, later, contents_.takes, observation(id)};
   }
   Presence flow(FlowId flow) const;
   bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, whole_flow(flow)); }
@@ -179,6 +183,8 @@ class StatusSnapshot {
   PlantTime time() const { return contents_.time; }
 
  private:
+  registry::TwinWord word_of(DestinationId id, ProcessId node) const;
+  void weigh_twin(DestinationId id, ProcessId node, DestinationStatus& status) const;
   bool is_alive(ProcessId process) const;
   bool others_carry_on() const;
   struct Wanted {

@@ -99,6 +99,10 @@ struct Context {
   PossibleRoutes possible_routes(DestinationId id) const {
     return {plant, id, state.timeline(id), evidence.takes(), *evidence.observation(id)};
   }
+  // The node by which a take for it is planned: of twins, the one that is likely to be the quicker.
+  ProcessId node_for(DestinationId id) const { return node_for(plant.destinations[id]); }
+  ProcessId node_for(const Destination& spec) const { return spec.twin ? quicker_twin(spec) : spec.node; }
+  ProcessId quicker_twin(const Destination& spec) const;  // in twins.cpp
   // For a replica that leads, or has just been confirmed.
   Standing standing(ProcessId node) const {
     return standing_of(true, evidence.of(node).era, era(), state.may_be_ahead(plant.processes[node].name));

@@ -35,7 +35,8 @@ CpuForecast::CpuForecast(Context& context, const SalvoRequest& request, bool arm
   // Weighing brings the links' accounts up to date, which most salvos need not wait for.
   std::vector<double> routes(plant.processes.size());
   for (const RouteRequest& route : request.routes) {
-    if (route.destination < plant.destinations.size()) ++routes[plant.destinations[route.destination].node];
+    if (route.destination >= plant.destinations.size()) continue;
+    for (const ProcessId node : plant.destinations[route.destination].nodes()) ++routes[node];
   }
   std::map<std::string_view, std::pair<double, double>> by_host;  // its routes, and its destinations
   for (const ProcessId id : present(plant.processes)) {

@@ -7,6 +7,7 @@
 #include "registry/planning/head_start.h"
 #include "registry/planning/timing.h"
 #include "registry/planning/trust.h"
+#include "registry/planning/twins.h"
 #include "registry/planning/warnings.h"
 
 namespace fabric::registry {
@@ -83,7 +84,7 @@ void CutScheduler::weigh_forecast(const Parties& parties, const Steps& steps, Pl
     delay = std::max(delay, party.slowness.delay);
     way = std::max(way, context_.transit.between(context_.self, node).value_or(0ns));
   }
-  plan.alone = parties.size() == 1;
+  plan.alone = parties.size() == 1 && !has_twins(plant_, plan);
   const Nanos picking = plan.alone ? 0ns : 2 * way + delay + timing::kNoise;
   plan.expected = std::max(std::max(steps.entry, steps.media) + delay, plan.in_order) + picking;
   plan.wide = cut - frame_period(plant_.house_rate) >= plan.expected + timing::kWorthPicking;
@@ -114,7 +115,7 @@ CutScheduler::Parties CutScheduler::parties_to(const SalvoRequest& request, cons
     const RouteResult& route = plan.result.routes[i];
     if (route.state != TakeState::accepted) continue;
     const Destination& destination = plant_.destinations[route.destination];
-    Party& party = parties[destination.node];
+    Party& party = parties[context_.node_for(destination)];
     const auto alike = [&](const Destination* other) {
       return other->rate == destination.rate && other->link_offset == destination.link_offset &&
              other->offset_changes == destination.offset_changes;
@@ -389,10 +390,11 @@ void CutScheduler::name_routes(Plan& plan, const Parties& parties) const {
     const Destination& destination = plant_.destinations[route.destination];
     route.frame = first_due(destination, plan.result.time);
     if (route.state != TakeState::accepted) continue;
-    const Party& party = parties.at(destination.node);
+    const ProcessId node = context_.node_for(destination);
+    const Party& party = parties.at(node);
     if (!party.left_behind) continue;
     add_warning(route.reason,
-                describe_unready(plant_, destination.node) + ", so it may cut later than the rest");
+                describe_unready(plant_, node) + ", so it may cut later than the rest");
     // A node that has stalled may still make the frame. One that is measured to be this far behind would
     // surely miss it, and a lock withdraws a take that misses.
     if (const Nanos behind = party.slowness.delay - party.extra; behind > timing::kArmingWait) {
@@ -408,7 +410,7 @@ PlantTime CutScheduler::entry_arrival(std::span<const ProcessId> nodes) {
 
 PlantTime CutScheduler::earliest(std::span<const DestinationId> destinations) {
   std::vector<ProcessId> nodes;
-  for (DestinationId destination : destinations) nodes.push_back(plant_.destinations[destination].node);
+  for (DestinationId destination : destinations) std::ranges::copy(plant_.destinations[destination].nodes(), std::back_inserter(nodes));
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   Nanos slowest = kWriteAhead;

@@ -125,6 +125,7 @@ struct Need {
   const RouteRequest* route = nullptr;
   FlowId flow = kNoFlow;
   Nanos distance{0};  // from this replica to its source
+  ProcessId node = 0;
 };
 
 class Words {
@@ -135,7 +136,7 @@ class Words {
   void send(std::span<const Need> needs, bool pressing) {
     for (const Need& need : needs) {
       const Destination& destination = context_.plant.destinations[need.route->destination];
-      Join join{.node = destination.node, .flow = need.flow, .pressing = pressing};
+      Join join{.node = need.node, .flow = need.flow, .pressing = pressing};
       join.stalls = stalls(context_, join.node);
       const bool busy =
           context_.io.cpu_share() > kBusyShare || context_.transit.paths().strain(join.node) >= Strain::full;
@@ -203,9 +204,10 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
     const Destination& destination = context.plant.destinations[request.routes[i].destination];
     captured = std::min(captured, frame_start(first_due(destination, not_before), destination.rate));
     for (const FlowId flow : request.routes[i].flows) {
-      if (is_flow(flow))
-        needs.push_back({&request.routes[i], whole_flow(flow),
-                         reported[context.transit.paths().origin(flow)].most.value_or(0ns)});
+      if (!is_flow(flow)) continue;
+      const Nanos distance = reported[context.transit.paths().origin(flow)].most.value_or(0ns);
+      for (const ProcessId node : destination.nodes())
+        needs.push_back({&request.routes[i], whole_flow(flow), distance, node});
     }
   }
   if (needs.empty()) return;

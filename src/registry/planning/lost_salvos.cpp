@@ -15,7 +15,7 @@ std::optional<ProcessId> may_hold(const Context& context, const SalvoRequest& re
   for (const ProcessId node : context.unadopted()) {
     const auto is_there = [&](const RouteRequest& route) {
       return route.destination < plant.destinations.size() &&
-             plant.destinations[route.destination].node == node;
+             plant.destinations[route.destination].plays_on(node);
     };
     if (names_no_node || std::ranges::any_of(request.routes, is_there) ||
         std::ranges::count(request.settings, plant.processes[node].name, &SettingChange::node) != 0)

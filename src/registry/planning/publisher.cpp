@@ -70,7 +70,7 @@ std::optional<Hinted> Publisher::hint(SalvoKey key, const SalvoRequest& request,
   const Hinted hinted = send_hints(key, request, plan);
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted ||
-        !is_in_touch(context_.plant.destinations[request.routes[i].destination].node))
+        !is_in_touch(context_.node_for(request.routes[i].destination)))
       return std::nullopt;
   }
   return hinted;
@@ -81,8 +81,10 @@ Hinted Publisher::send_hints(SalvoKey key, const SalvoRequest& request, const Pl
   boost::container::flat_set<ProcessId, std::less<>, std::vector<ProcessId>> nodes;
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
-    routes.emplace_back(context_.plant.destinations[request.routes[i].destination].node, i);
-    nodes.insert(routes.back().first);
+    for (const ProcessId node : context_.plant.destinations[request.routes[i].destination].nodes()) {
+      routes.emplace_back(node, i);
+      nodes.insert(node);
+    }
   }
   const Hinted hinted{context_.self, context_.time(), earliest_cut(request, plan, nodes.sequence())};
   // First, since they have furthest to go. An armed salvo's frame does not rest on them, so they need no
@@ -130,8 +132,9 @@ void Publisher::revoke_hints(const SalvoResult& result) {
   std::vector<std::pair<ProcessId, DestinationId>> rejected;
   std::set<DestinationId> standing;  // a destination that is listed twice has one route rejected
   for (const RouteResult& route : result.routes) {
-    if (route.state == TakeState::rejected && route.destination < context_.plant.destinations.size())
-      rejected.emplace_back(context_.plant.destinations[route.destination].node, route.destination);
+    if (route.state != TakeState::rejected || route.destination >= context_.plant.destinations.size()) continue;
+    for (const ProcessId node : context_.plant.destinations[route.destination].nodes())
+      rejected.emplace_back(node, route.destination);
   }
   for (std::size_t i = 0; !rejected.empty() && i < result.routes.size(); ++i) {
     if (result.routes[i].state != TakeState::rejected) standing.insert(result.routes[i].destination);
@@ -193,9 +196,10 @@ void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>&
   Nanos longest_transit{0};
   for (DestinationId destination : changed) {
     if (context_.state.timeline(destination).revision != context_.state.revision()) continue;  // only settled
-    const ProcessId node = context_.plant.destinations[destination].node;
-    destinations.emplace_back(node, destination);
-    longest_transit = std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));
+    for (const ProcessId node : context_.plant.destinations[destination].nodes()) {
+      destinations.emplace_back(node, destination);
+      longest_transit = std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));
+    }
   }
   const bool lingers = gathers && !destinations.empty() && pushes_only_copies();
   if (gathers && !destinations.empty()) {
@@ -324,7 +328,7 @@ void Publisher::catch_up(ProcessId node, const pb::Report& report) {
 bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take) const {
   const Destination& spec = context_.plant.destinations[destination];
   const auto& [from, after] = context_.sittings.reached().jump;
-  if (take.closing() || std::max(take.entry(), ran_through_[spec.node]) > after ||
+  if (take.closing() || std::max(take.entry(), ran_through_[context_.node_for(spec)]) > after ||
       due_at(spec, decode_frame(take.place())) > from || !context_.knows_time())
     return false;
   const auto salvo = context_.state.history().record(take.key());

@@ -194,7 +194,7 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   // A node that has just started reports its route while the joins are still on their way.
   const Mark mark = evidence_.observation(destination)->mark;
   const bool heard =
-      !silent_[plant_.destinations[destination].node] && mark != Mark::no_routes_yet && mark != Mark::missing;
+      !silent_[evidence_.speaker(destination)] && mark != Mark::no_routes_yet && mark != Mark::missing;
   const auto plays = [&](FlowId flow) {
     return heard && std::ranges::count(playing, flow) != 0 && is_reported(flow) &&
            (!flooded_ || std::ranges::count(claims_[destination], Claim{flow, true}) != 0);

@@ -16,10 +16,11 @@ std::optional<ProcessId> saturated_on_way(Context& context, DestinationId id, Fl
   const Paths& paths = context.transit.paths();
   const Destination& destination = context.plant.destinations[id];
   const auto has_no_room = [&](ProcessId process) { return paths.strain(process) >= Strain::saturated; };
-  if (has_no_room(destination.node)) return destination.node;
+  const ProcessId node = context.node_for(destination);
+  if (has_no_room(node)) return node;
   std::optional<ProcessId> found;
   for (const Plane plane : kPlanes) {
-    const std::vector<Port> path = paths.path(destination.node, flow, plane);
+    const std::vector<Port> path = paths.path(node, flow, plane);
     if (path.empty() || !destination.planes.has(plane)) continue;
     const std::span added = std::span(path).first(std::min<std::size_t>(fetch->hops, path.size()));
     const auto port = std::ranges::find_if(added, has_no_room, &Port::peer);
@@ -41,7 +42,7 @@ std::string check_strain(Context& context, const RouteRequest& route, PlantTime 
                           [&](FlowId flow) { return is_flow(flow) && !absence(context, flow).empty(); }))
     return {};
   const auto name_of = [&](ProcessId process) { return context.plant.processes[process].name; };
-  const ProcessId node = context.plant.destinations[route.destination].node;
+  const ProcessId node = context.node_for(route.destination);
   if (seen.mark == Mark::shed)
     return fmt::format("it is shed, since its node, \"{}\", cannot keep up with all its outputs",
                        name_of(node));

@@ -1,6 +1,7 @@
 #include "registry/state/take_reports.h"
 
 #include "control/codec.h"
+#include "control/timing.h"
 
 namespace fabric::registry {
 namespace {
@@ -24,6 +25,14 @@ pb::TakeReport as_kept(const Plant& plant, pb::TakeReport take) {
   return take;
 }
 
+// Of twins' words on a take, the greater says what a receiver got.
+auto weight_of(const ReportedTake& word, const Take& take) {
+  using enum TakeState;
+  constexpr TakeState kLeastFirst[] = {accepted, missed, overtaken, unknown, skipped, replaced, resumed, cut};
+  const std::int64_t frame = word.report != nullptr ? word.report->frame() : take.frame.value;
+  return std::pair(std::ranges::find(kLeastFirst, word.state) - std::begin(kLeastFirst), -frame);
+}
+
 }  // namespace
 
 bool ReportedTake::aired_on(std::size_t level) const {
@@ -34,7 +43,7 @@ bool ReportedTake::aired_on(std::size_t level) const {
 void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& report) {
   if (plant.processes[from].destinations.empty()) return;
   const auto its_own = [&](DestinationId destination) {
-    return destination < plant.destinations.size() && plant.destinations[destination].node == from;
+    return destination < plant.destinations.size() && plant.destinations[destination].plays_on(from);
   };
   OfNode said{decode(report.era()), report.revision(), decode_time(report.decided_through())};
   std::vector<const pb::TakeReport*> in_order;
@@ -103,26 +112,40 @@ bool TakeReports::is_due_again(ProcessId node, DestinationId destination, SalvoK
 }
 
 bool TakeReports::is_astray(const Plant& plant, DestinationId destination) const {
-  const auto said = troubled_.find(plant.destinations[destination].node);
-  return said != troubled_.end() &&
-         std::ranges::count(said->second->strays, destination, &pb::Stray::destination) != 0;
+  const Destination& spec = plant.destinations[destination];
+  return std::ranges::any_of(spec.nodes(), [&](ProcessId node) {
+    const auto said = troubled_.find(node);
+    return said != troubled_.end() && !is_gone(nodes_, node, spec.other_than(node)) &&
+           std::ranges::count(said->second->strays, destination, &pb::Stray::destination) != 0;
+  });
 }
 
 bool TakeReports::has_yet_to_cut(const Plant& plant, DestinationId destination, const Take& take,
                                  bool has_come) const {
-  const auto said = nodes_.find(plant.destinations[destination].node);
-  if (said == nodes_.end()) return false;
-  const auto found = said->second->takes.find({destination, take.key});
-  if (found == said->second->takes.end()) return false;
-  const auto state = static_cast<TakeState>(found->second.state());
-  const bool has_new_frame = state == TakeState::accepted ||
-                             (state == TakeState::missed && found->second.named_by() < take.named_by);
-  return has_new_frame ? !has_come : has_missed(state);
+  const Destination& spec = plant.destinations[destination];
+  return std::ranges::all_of(spec.nodes(), [&](ProcessId node) {
+    if (is_gone(nodes_, node, spec.other_than(node))) return true;
+    const auto said = nodes_.find(node);
+    if (said == nodes_.end()) return false;
+    const auto found = said->second->takes.find({destination, take.key});
+    if (found == said->second->takes.end()) return false;
+    const auto state = static_cast<TakeState>(found->second.state());
+    const bool has_new_frame = state == TakeState::accepted ||
+                               (state == TakeState::missed && found->second.named_by() < take.named_by);
+    return has_new_frame ? !has_come : has_missed(state);
+  });
 }
 
-const TakeReports::OfNode* TakeReports::since(const Nodes& nodes, const Plant& plant,
-                                              DestinationId destination, Era era, Revision entry) {
-  const auto found = nodes.find(plant.destinations[destination].node);
+// The other has gone on reporting for so long without it that its word is no longer awaited.
+bool TakeReports::is_gone(const Nodes& nodes, ProcessId twin, ProcessId other) {
+  if (twin == other || !nodes.contains(other)) return false;
+  return !nodes.contains(twin) ||
+         nodes.at(twin)->decided_through + timing::kContact < nodes.at(other)->decided_through;
+}
+
+const TakeReports::OfNode* TakeReports::since(const Nodes& nodes, ProcessId node, DestinationId destination,
+                                              Era era, Revision entry) {
+  const auto found = nodes.find(node);
   if (found == nodes.end()) return nullptr;
   const OfNode& said = *found->second;
   const auto aside = said.set_aside.find(destination);
@@ -142,7 +165,22 @@ bool TakeReports::has_ever_aired(const Plant& plant, Era era, DestinationId dest
 
 ReportedTake TakeReports::of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
                              const Take& take) {
-  const OfNode* said = since(nodes, plant, destination, era, take.named_by);
+  const Destination& spec = plant.destinations[destination];
+  const auto word_of = [&](ProcessId node) {
+    return said_by(since(nodes, node, destination, era, take.named_by), plant, destination, take);
+  };
+  if (!spec.twin) return word_of(spec.node);
+  const auto weight = [&](ProcessId node) { return weight_of(word_of(node), take); };
+  const ProcessId best = std::ranges::max(spec.nodes(), {}, weight);
+  const ProcessId other = spec.other_than(best);
+  // Until the other has spoken, it may have done better than any word but a cut on the named frame.
+  const bool is_final = weight(best) >= weight_of({TakeState::cut}, take) ||
+                        word_of(other).state != TakeState::accepted || is_gone(nodes, other, best);
+  return is_final ? word_of(best) : ReportedTake{};
+}
+
+ReportedTake TakeReports::said_by(const OfNode* said, const Plant& plant, DestinationId destination,
+                                  const Take& take) {
   // Of an open take, silence may mean a cut on a frame that the log has yet to learn.
   if (said == nullptr || take.is_open()) return {};
   const auto found = said->takes.find({destination, take.key});
@@ -158,7 +196,22 @@ ReportedTake TakeReports::of(const Nodes& nodes, const Plant& plant, Era era, De
 
 ReportedTake TakeReports::of(const Plant& plant, Era era, DestinationId destination,
                              const Withdrawal& withdrawal) const {
-  const OfNode* said = since(nodes_, plant, destination, era, withdrawal.entry);
+  const Destination& spec = plant.destinations[destination];
+  std::optional<ReportedTake> worst;  // either twin may have put it on air
+  for (const ProcessId node : spec.nodes()) {
+    const ReportedTake word = said_by(node, era, destination, withdrawal);
+    if (word.state == TakeState::withdrawn) {
+      if (!is_gone(nodes_, node, spec.other_than(node))) return word;
+    } else if (!worst || worst->state == TakeState::cancelled || word.state == TakeState::reverted) {
+      worst = word;
+    }
+  }
+  return worst.value_or(ReportedTake{TakeState::withdrawn});
+}
+
+ReportedTake TakeReports::said_by(ProcessId node, Era era, DestinationId destination,
+                                  const Withdrawal& withdrawal) const {
+  const OfNode* said = since(nodes_, node, destination, era, withdrawal.entry);
   if (said == nullptr) return {TakeState::withdrawn};
   const auto found = said->takes.find({destination, withdrawal.key});
   if (found == said->takes.end()) return {TakeState::cancelled};

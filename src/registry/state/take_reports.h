@@ -60,8 +60,12 @@ class TakeReports {
   ReportedTake of(const Plant& plant, Era era, DestinationId destination, const Withdrawal& withdrawal) const;
 
  private:
-  static const OfNode* since(const Nodes& nodes, const Plant& plant, DestinationId destination, Era era,
+  static const OfNode* since(const Nodes& nodes, ProcessId node, DestinationId destination, Era era,
                              Revision entry);
+  static bool is_gone(const Nodes& nodes, ProcessId twin, ProcessId other);
+  static ReportedTake said_by(const OfNode* said, const Plant& plant, DestinationId destination,
+                              const Take& take);
+  ReportedTake said_by(ProcessId node, Era era, DestinationId destination, const Withdrawal& withdrawal) const;
   static ReportedTake of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
                          const Take& take);
 

@@ -230,10 +230,10 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
     const Destination& destination = names.plant().destinations[id];
     const DestinationStatus seen = status.destination(id);
     // A take that its node has yet to report is undone like any other.
-    const bool follows_log = !shuns(status.contents().latest[destination.node].era, status.contents().era);
+    const bool follows_log = !shuns(status.contents().latest[status.speaker(id)].era, status.contents().era);
     const bool unreported = follows_log && before[id] != routes[id];
     const auto now = unreported ? std::span(before[id].data(), before[id].size()) : seen.active;
-    const bool known = status.age(destination.node) <= timing::kEvidenceAge;
+    const bool known = status.age(status.speaker(id)) <= timing::kEvidenceAge;
     if (known && std::ranges::equal(now, routes[id])) continue;
     json.open('{').key("destination").raw(names.quoted_destination(id)).key("now");
     if (!known) {

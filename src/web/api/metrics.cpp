@@ -119,11 +119,13 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
     if (const Presence presence = status.source(id); presence != Presence::present)
       out.sample(1, fmt::format(",source={},status=\"{}\"", quote(plant.sources[id].name), word(presence)));
   }
+  std::uint64_t lost_twins = 0;
   out.begin("destination_in_trouble", "gauge");
   for (const DestinationId id : present(plant.destinations)) {
     const DestinationStatus destination = status.destination(id);
     ++by_status[static_cast<std::size_t>(destination.status)];
     lost_frames += destination.lost_frames;
+    lost_twins += destination.lost_twin ? 1 : 0;
     if (destination.status != Liveness::live && destination.status != Liveness::idle)
       out.sample(1, fmt::format(",destination={},status=\"{}\"", quote(plant.destinations[id].name),
                                 word(destination.status)));
@@ -136,6 +138,7 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
   out.tally("status_destinations", "status", kLivenessWords, by_status);
   out.tally("status_live_destinations", "protection", kProtectionWords, by_protection);
   out.gauge("status_lost_frames", lost_frames);
+  out.gauge("status_lost_twins", lost_twins);
   out.gauge("status_failed_third_parties",
             std::ranges::count_if(status.third_parties(), &ThirdParty::failed));
   out.gauge("status_overbooked_links", status.contents().overbooked->size());

@@ -63,6 +63,7 @@ class Filter {
       if (keeps(node)) ids.insert(ids.end(), node.destinations.begin(), node.destinations.end());
     }
     std::ranges::sort(ids);
+    ids.erase(std::unique(ids.begin(), ids.end()), ids.end());  // twins list the same
     return ids;
   }
 
@@ -108,6 +109,8 @@ void open_destination(JsonText& json, const Names& names, DestinationId id, cons
   json.joined(R"("status":")", word(status.status), R"(","alignment":")", word(status.alignment),
               R"(","protection":")", word(status.protection), "\"");
   if (!status.reason.empty()) json.key("reason").text(status.reason);
+  if (destination.twin) json.key("twin").text(names.plant().processes[*destination.twin].name);
+  if (status.lost_twin) json.key("lost_twin").text(names.plant().processes[*status.lost_twin].name);
   if (status.alignment == Alignment::bounded) json.key("within_us").number(status.within_us);
   if (status.lost_frames > 0) json.key("lost_frames").number(status.lost_frames);
   if (const auto [red, blue] = status.loss_spells; red + blue > 0)
@@ -275,9 +278,11 @@ StatusView destinations_view(const Call& call, const Names& names) {
       prefetch_rows(names, status, id);
       const Destination& destination = plant.destinations[id];
       const DestinationStatus row = status.destination(id);
-      if (filter.keeps(destination.name, plant.processes[destination.node], word(row.status))) {
+      const auto is_kept = [&](ProcessId node) {
+        return filter.keeps(destination.name, plant.processes[node], word(row.status));
+      };
+      if (std::ranges::any_of(destination.nodes(), is_kept))
         write_timed_destination(json, names, id, row, status.time(), needs);
-      }
     }
     for (const ThirdParty& row : status.third_parties()) {
       if (filter.keeps(row.name, {.name = row.node}, word(Liveness::unverified)))

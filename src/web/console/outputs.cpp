@@ -52,7 +52,7 @@ void add_ring(api::Router& router, const Site& site) {
                  throw api::BadRequest("this node has no CPU time to spare for previews", 503);
                std::string body;
                for (const DestinationId id : chosen(call, site.plant)) {
-                 if (site.plant.destinations[id].node != site.self) continue;
+                 if (!site.plant.destinations[id].plays_on(site.self)) continue;
                  body += glimpse(site.plant, id, mapped(site, id, *regions), call.find("coded") == "true");
                }
                reply(records(std::move(body)));

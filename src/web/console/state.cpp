@@ -133,13 +133,18 @@ void write_rows(JsonText& json, const Plant& plant, const StatusSnapshot& status
   }
   json.key("destinations").open('[');
   std::map<DestinationId, std::uint32_t> lost_frames;
+  std::map<DestinationId, ProcessId> lost_twins;
   for (const DestinationId id : ids) {
     const DestinationStatus row = status.destination(id);
     write_row(json, row, texts);
     if (row.lost_frames > 0) lost_frames[id] = row.lost_frames;
+    if (row.lost_twin) lost_twins[id] = *row.lost_twin;
   }
   json.close(']').key("lost_frames").open('{');
   for (const auto& [id, frames] : lost_frames) json.key(std::to_string(id)).number(frames);
+  json.close('}').key("lost_twins").open('{');
+  for (const auto& [id, lost] : lost_twins)
+    json.key(std::to_string(id)).open('[').number(lost).number(plant.destinations[id].other_than(lost)).close(']');
   json.close('}');
 }
 

@@ -83,8 +83,9 @@ void Mirror::add_ends(std::size_t known_flows, std::size_t known_destinations) {
     if (plant().flows[flow].spare) input_keys_[input_key(plant(), flow)] = flow;
   }
   for (const DestinationId id : node().destinations) {
-    if (id < known_destinations) continue;
     const Destination& destination = plant().destinations[id];
+    // A receiver belongs to one device, so a twin leaves it to the destination's first node.
+    if (id < known_destinations || &plant().processes[destination.node] != &node()) continue;
     for (std::size_t level = 0; level < destination.levels.size(); ++level) {
       add({.kind = Kind::receiver,
            .id = resources_.receiver_id({id, level}),

@@ -24,7 +24,7 @@ bool leaves_one(std::string_view blue, std::optional<ChannelRange> channels) {
             {{ a = "venue-blue", b = "room-blue", plane = "blue", {} }}])",
                                               blue));
   const std::array route{with_channels(plant.sources[0].flows.front(), channels)};
-  return LonePlanes().leave_one(plant, Paths(plant), 0, route);
+  return LonePlanes().leave_one(plant, Paths(plant), plant.destinations[0].node, 0, route);
 }
 
 class LonePlanesTest : public testing::TestWithParam<std::optional<ChannelRange>> {};

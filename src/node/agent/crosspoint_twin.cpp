@@ -1,0 +1,43 @@
+// Where a twin differs from a lone node. The other twin cuts on the named frame whatever happens here, and a
+// receiver merges the two. So from that frame on this one must show the new sources, or nothing.
+#include "control/timing.h"
+#include "node/agent/crosspoint.h"
+
+namespace fabric {
+namespace {
+
+// Less than a salvo waits for a node that is not ready, and than a cue's flows are joined ahead.
+constexpr Nanos kAbsentAfter = timing::kArmingWait * 2 / 3;
+
+}  // namespace
+
+// Whether it cuts though it lacks the flow. One that has long brought nothing is absent for the other twin
+// too, so both keep what they have, and the take goes on as any that has missed.
+bool Crosspoint::leaves_to_twin(std::size_t take, FlowId flow, FrameNumber frame) const {
+  if (!spec_.twin || timeline_.takes[take].reschedules > 0) return false;
+  const FrameNumber lately = frame - (kAbsentAfter / frame_period(spec_.rate) + 1);
+  const auto held = std::ranges::find(holds_, whole_flow(flow), &Hold::flow);
+  return (held != holds_.end() && held->since > lately) || media_.has_reached(id_, whole_flow(flow), lately);
+}
+
+// Whether it cuts on its next frame, having heard of the take's own too late. That is still within the bound
+// of the take's entry.
+bool Crosspoint::joins_twin_late(std::size_t take, FrameNumber next) const {
+  const Take& named = timeline_.takes[take];
+  return spec_.twin && named.immediate && named.reschedules == 0 && !named.late &&
+         runs_[take].lacking == kNoFlow && !runs_[take].displaced &&
+         due_at(spec_, next) - due_at(spec_, named.frame) <= kAbsentAfter;
+}
+
+// The log has settled takes on the other twin's word, which this one never fired. But one that it did fire,
+// and that is withdrawn, is put back on a named frame as ever.
+void Crosspoint::follow_twin() {
+  const auto may_have_aired = [](const TakeProgress& run) { return run.state != TakeState::cancelled; };
+  if (!astray() || std::ranges::any_of(dropped_, may_have_aired) ||
+      std::ranges::any_of(timeline_.takes, &Take::yields))
+    return;
+  const Flows flows = expected();
+  active_.assign(flows.begin(), flows.end());
+}
+
+}  // namespace fabric

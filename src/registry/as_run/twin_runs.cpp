@@ -1,0 +1,43 @@
+#include "registry/as_run/twin_runs.h"
+
+#include <algorithm>
+
+namespace fabric::as_run {
+namespace {
+
+// For one output of one node. A node that keeps stalling adds a few a second, and its twin tells of the same
+// frames within a second or two.
+constexpr std::size_t kRunsKept = 32;
+
+// `first` is of the destination's first node.
+pb::Blemish common_part(const pb::Blemish& first, const pb::Blemish& second) {
+  const auto ending = [](const pb::Blemish& run) { return std::pair(run.last_frame(), !run.cleared()); };
+  const pb::Blemish& begins = second.first_frame() > first.first_frame() ? second : first;
+  const pb::Blemish& ends = ending(second) < ending(first) ? second : first;
+  pb::Blemish part = first.mark() != 0 ? first : second;  // a mark says more than that frames were skipped
+  part.set_first_frame(begins.first_frame());
+  part.set_first_offset(begins.first_offset());
+  part.set_last_frame(ends.last_frame());
+  part.set_end_offset(ends.end_offset());
+  part.set_cleared(ends.cleared());
+  part.set_frames(std::min<std::int64_t>({first.frames(), second.frames(), part.last_frame() - part.first_frame() + 1}));
+  return part;
+}
+
+}  // namespace
+
+std::vector<pb::Blemish> TwinRuns::add(const Destination& output, ProcessId from, const pb::Blemish& run) {
+  std::deque<pb::Blemish>& own = runs_[{output.name, from}];
+  std::erase_if(own, [&](const pb::Blemish& known) { return known.first_frame() == run.first_frame(); });
+  own.push_back(run);
+  if (own.size() > kRunsKept) own.pop_front();
+
+  std::vector<pb::Blemish> parts;
+  for (const pb::Blemish& other : runs_[{output.name, output.other_than(from)}]) {
+    if (other.first_frame() > run.last_frame() || other.last_frame() < run.first_frame()) continue;
+    parts.push_back(from == output.node ? common_part(run, other) : common_part(other, run));
+  }
+  return parts;
+}
+
+}  // namespace fabric::as_run
