@@ -46,7 +46,7 @@ class Writer:
         self.room_machines: int = options.room_machines
         self.venue_machines: int = options.venue_machines
         self.cores: int = options.core_routers
-        self.twins: bool = options.twins
+        self.twins: bool = getattr(options, "twins", False)
         self.split_audio: float = options.split_audio
         self.wan: dict[str, object] = {
             "capacity": options.capacity,

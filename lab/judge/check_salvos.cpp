@@ -106,7 +106,10 @@ void check_cut_off(Hearing& hearing, const Take& take) {
   if (salvo.saved && !salvo.asked_frame && take.unchanged && !take.said_cut &&
       hearing.ledger.holds.lock(*take.destination).may_be_on({salvo.due, salvo.acknowledged}))
     return;
-  if (!hearing.faults.lacks_quorum(destination.node, {salvo.due - kRejectWithin, salvo.acknowledged})) return;
+  const auto is_cut_off = [&](ProcessId node) {
+    return hearing.faults.lacks_quorum(node, {salvo.due - kRejectWithin, salvo.acknowledged});
+  };
+  if (!std::ranges::all_of(destination.nodes(), is_cut_off)) return;
   hearing.accuse("P5", "accepted_while_cut_off", destination.name, salvo.due,
                  fmt::format("salvo {} was accepted over 1 s after its node lost the registry", salvo.id));
 }

@@ -95,9 +95,9 @@ class NodeRole final : public Station, private MediaAccess {
   const Plant* plant_;
   ProcessId self_;
   bool test_signal_;
-  bool plays_twins_;
   LocalTime now_;
   LocalTime repaired_;
+  bool plays_twins_;
   std::map<FlowId, std::unique_ptr<Input>> generators_;
   mutable LonePlanes lone_planes_;
   Edges edges_;
