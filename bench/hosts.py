@@ -46,7 +46,7 @@ class Writer:
         self.room_machines: int = options.room_machines
         self.venue_machines: int = options.venue_machines
         self.cores: int = options.core_routers
-        self.twins: bool = getattr(options, "twins", False)
+        self.twins: bool = options.twins
         self.split_audio: float = options.split_audio
         self.wan: dict[str, object] = {
             "capacity": options.capacity,
@@ -59,9 +59,9 @@ class Writer:
         address = next(self.addresses)
         return {"site": site, "host": address, "address": address}
 
-    def replicas(self) -> None:
+    def replicas(self, region: str = "r1") -> None:
         for number in range(1, ROOMS + 1):
-            room = f"r1-room{number}"
+            room = f"{region}-room{number}"
             entry("registry", name=f"{room}-registry", **self.machine(room))
             for plane in PLANES_MS:
                 border = f"{room}-{plane}-border1"
@@ -132,14 +132,7 @@ class Writer:
                 entry("link", a=f"r{a}-core-{plane}{core + 1}", b=peers, plane=plane, delay="2ms", **self.wan)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("larkspurs", type=float, choices=[0.25, 0.5, *range(1, 11)])
-    parser.add_argument(
-        "addresses",
-        type=Path,
-        help="a file of them: 3 replicas, then each region's room machines, core routers and venue machines",
-    )
+def add_shape_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--room-machines", type=int, choices=[1, 2, 3, 4, 6, 8, 10, 12], default=1)
     parser.add_argument("--twins", action="store_true", help="each output plays on two machines of its room")
     parser.add_argument("--venue-machines", type=int, choices=[1, 2], default=1)
@@ -151,6 +144,17 @@ def main() -> None:
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--latency", default="2ms", help="one way, at worst")
     parser.add_argument("--split-audio", type=float, default=0, help="the share of sources with two clocks")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("larkspurs", type=float, choices=[0.25, 0.5, *range(1, 11)])
+    parser.add_argument(
+        "addresses",
+        type=Path,
+        help="a file of them: 3 replicas, then each region's room machines, core routers and venue machines",
+    )
+    add_shape_options(parser)
     options = parser.parse_args()
     if options.twins and options.room_machines % 2:
         sys.exit("twins need an even number of --room-machines")

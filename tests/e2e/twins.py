@@ -35,10 +35,10 @@ audio = {{ format = "sound", output = {ports[2]} }}
 """
 RECEIVE = """gst-launch-1.0 -q
     udpsrc address=127.0.0.1 port={ports[0]} caps={picture} ! funnel name=legs forward-sticky-events=false
-    ! rtpjitterbuffer latency=400 mode=none ! rtpvrawdepay ! filesink buffer-mode=unbuffered location=video
+    ! rtpjitterbuffer latency=400 mode=none max-misorder-time=60000 ! rtpvrawdepay ! filesink buffer-mode=unbuffered location=video
     udpsrc address=127.0.0.1 port={ports[1]} caps={picture} ! legs.
     udpsrc address=127.0.0.1 port={ports[2]} caps={sound} buffer-size=2000000
-    ! rtpjitterbuffer latency=400 mode=none ! rtpL16depay ! filesink buffer-mode=unbuffered location=audio"""
+    ! rtpjitterbuffer latency=400 mode=none max-misorder-time=60000 ! rtpL16depay ! filesink buffer-mode=unbuffered location=audio"""
 PICTURE = ("application/x-rtp,media=video,clock-rate=90000,encoding-name=RAW,sampling=YCbCr-4:2:2,"
            "depth=(string)8,width=(string)64,height=(string)36,colorimetry=BT709-2")
 SOUND = "application/x-rtp,media=audio,clock-rate=48000,encoding-name=L16,channels=1"
@@ -109,7 +109,7 @@ class Twins(unittest.TestCase):
             places = range(got[0][1], got[-1][1] + 1, step)
             self.assertGreater(places[-1] // in_frame, cuts[1])
             wanted = [(int(cuts[0] <= place // in_frame < cuts[1]), place) for place in places]
-            self.assertEqual([pair for pair in zip(got, wanted) if pair[0] != pair[1]][:3], [], name)
+            self.assertEqual([pair for pair in zip(got, wanted) if pair[0] != pair[1]][:3], [], (name, cuts))
             self.assertEqual(len(got), len(wanted))
 
         log = self.plant.get("/api/v1/as-run?destination=pgm")

@@ -189,6 +189,7 @@ class Agent final : public Switcher {
   Arrivals arrivals_{media_};
   ArmedSalvos armed_{media_, channel_};
   OpenSalvos open_{plant_, media_, channel_, std::bind_front(&Agent::crosspoint, this)};
+  SteadyTime leased_at_;
   bool gives_way_ = false;  // any line does
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;

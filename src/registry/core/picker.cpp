@@ -48,6 +48,7 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
 void Picker::begin(const Plan& plan, PlantTime forecast) {
   Salvo& salvo = add(digest(plan.result.id), plan.result, plan.opens, plan.alone);
   salvo.own = true;
+  salvo.begun = context_.time();
   salvo.forecast = forecast;
   salvo.entry_at = decode_time(plan.forecast.entry_at());
 }
@@ -176,9 +177,16 @@ PlantTime Picker::soonest(const Salvo& salvo) const {
   };
   for (const auto& [node, party] : salvo.parties) {
     const auto is_quicker = [&, node = node](ProcessId twin) {
-      return salvo.parties.at(twin).ready && reach(twin) < reach(node);
+      return salvo.parties.at(twin).ready && (!salvo.parties.at(node).ready || reach(twin) < reach(node));
     };
-    if (!party.ready || is_covered(plant, node, party.destinations, is_quicker)) continue;
+    if (is_covered(plant, node, party.destinations, is_quicker)) {
+      // It gets no margin, but a twin that is only further off must not have written the frame.
+      const PlantTime told = std::max(now, salvo.begun + kWriteAhead) + way_to(node);
+      for (const DestinationId id : party.destinations)
+        time = std::max(time, instant_for(plant.destinations[id], told));
+      continue;
+    }
+    if (!party.ready) continue;
     reached.emplace_back(node, now + reach(node).first);
     for (const DestinationId id : party.destinations)
       time = std::max(time, instant_for(plant.destinations[id], reached.back().second));

@@ -47,6 +47,7 @@ class Picker {
     PlantTime bound;
     bool alone = false;
     bool own = false;  // this leader proposed it, so no other has picked
+    PlantTime begun = {};  // its hints had left by then
     PlantTime forecast = PlantTime::max();
     PlantTime entry_at = PlantTime::max();  // as in its Forecast
     boost::container::flat_map<ProcessId, Party> parties;

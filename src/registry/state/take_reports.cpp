@@ -30,7 +30,8 @@ auto weight_of(const ReportedTake& word, const Take& take) {
   using enum TakeState;
   constexpr TakeState kLeastFirst[] = {accepted, missed, overtaken, unknown, skipped, replaced, resumed, cut};
   const std::int64_t frame = word.report != nullptr ? word.report->frame() : take.frame.value;
-  return std::pair(std::ranges::find(kLeastFirst, word.state) - std::begin(kLeastFirst), -frame);
+  // One whose cut went as foretold had played all the takes before it.
+  return std::tuple(std::ranges::find(kLeastFirst, word.state) - std::begin(kLeastFirst), -frame, word.report == nullptr);
 }
 
 }  // namespace
@@ -173,7 +174,7 @@ ReportedTake TakeReports::of(const Nodes& nodes, const Plant& plant, Era era, De
   const auto weight = [&](ProcessId node) { return weight_of(word_of(node), take); };
   const ProcessId best = std::ranges::max(spec.nodes(), {}, weight);
   const ProcessId other = spec.other_than(best);
-  // Until the other has spoken, it may have done better than any word but a cut on the named frame.
+  // Until the other has spoken, it may have done better than any word but a cut that went as foretold.
   const bool is_final = weight(best) >= weight_of({TakeState::cut}, take) ||
                         word_of(other).state != TakeState::accepted || is_gone(nodes, other, best);
   return is_final ? word_of(best) : ReportedTake{};
