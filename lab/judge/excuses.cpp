@@ -64,7 +64,7 @@ bool Excuses::rests_on_doubtful_link() const {
 bool Excuses::cover(TrueTime due) const {
   if (run_.flaw == Flaw::mixed) {  // as for a take that misses its frame on one node
     return std::ranges::any_of(destination_.nodes(), [&](ProcessId node) {
-      return faults_.may_delay_take(node, route_, lately(due, kNodeRecovery));
+      return faults_.may_delay_take(node, route_, lately(due, 1s));
     });
   }
   if (destination_.twin) {  // trouble with one twin excuses nothing

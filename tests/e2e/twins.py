@@ -34,11 +34,12 @@ video = {{ format = "picture", output = [{ports[0]}, {ports[1]}] }}
 audio = {{ format = "sound", output = {ports[2]} }}
 """
 RECEIVE = """gst-launch-1.0 -q
-    udpsrc address=127.0.0.1 port={ports[0]} caps={picture} ! funnel name=legs forward-sticky-events=false
-    ! rtpjitterbuffer latency=400 mode=none max-misorder-time=60000 ! rtpvrawdepay ! filesink buffer-mode=unbuffered location=video
-    udpsrc address=127.0.0.1 port={ports[1]} caps={picture} ! legs.
+    udpsrc address=127.0.0.1 port={ports[0]} caps={picture} buffer-size=2000000
+    ! funnel name=legs forward-sticky-events=false
+    ! rtpjitterbuffer latency=400 mode=none ! rtpvrawdepay ! filesink buffer-mode=unbuffered location=video
+    udpsrc address=127.0.0.1 port={ports[1]} caps={picture} buffer-size=2000000 ! legs.
     udpsrc address=127.0.0.1 port={ports[2]} caps={sound} buffer-size=2000000
-    ! rtpjitterbuffer latency=400 mode=none max-misorder-time=60000 ! rtpL16depay ! filesink buffer-mode=unbuffered location=audio"""
+    ! rtpjitterbuffer latency=400 mode=none ! rtpL16depay ! filesink buffer-mode=unbuffered location=audio"""
 PICTURE = ("application/x-rtp,media=video,clock-rate=90000,encoding-name=RAW,sampling=YCbCr-4:2:2,"
            "depth=(string)8,width=(string)64,height=(string)36,colorimetry=BT709-2")
 SOUND = "application/x-rtp,media=audio,clock-rate=48000,encoding-name=L16,channels=1"
@@ -113,7 +114,7 @@ class Twins(unittest.TestCase):
             self.assertEqual(len(got), len(wanted))
 
         log = self.plant.get("/api/v1/as-run?destination=pgm")
-        results = {line["result"] for line in log["lines"]}
+        results = {line["result"] for line in log}
         self.assertEqual(results, {"started", "cut"}, log)
 
 

@@ -149,6 +149,7 @@ class Crosspoint {
   // In crosspoint_twin.cpp.
   bool leaves_to_twin(std::size_t take, FlowId flow, FrameNumber frame) const;
   bool joins_twin_late(std::size_t take, FrameNumber next) const;
+  bool may_trail_twin(FrameNumber frame) const;
   void follow_twin();
 
   DestinationId id_;

@@ -29,6 +29,15 @@ bool Crosspoint::joins_twin_late(std::size_t take, FrameNumber next) const {
          due_at(spec_, next) - due_at(spec_, named.frame) <= kAbsentAfter;
 }
 
+// Whether it heard of a take too late for that, so that the other may have cut. It outputs nothing until the
+// leader says, but no longer than a lease: there may be no leader.
+bool Crosspoint::may_trail_twin(FrameNumber frame) const {
+  return spec_.twin && std::ranges::any_of(runs_, [&](const TakeProgress& run) {
+           return run.state == TakeState::missed && run.heard_too_late &&
+                  due_at(spec_, frame) - due_at(spec_, run.missed_at) < timing::kLease;
+         });
+}
+
 // The log has settled takes on the other twin's word, which this one never fired. But one that it did fire,
 // and that is withdrawn, is put back on a named frame as ever.
 void Crosspoint::follow_twin() {

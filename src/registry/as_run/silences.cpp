@@ -66,10 +66,15 @@ Silences::Edges Silences::edges_of(const Account& account, const Spans& watched)
 bool Silences::twin_speaks(const Item& item) const {
   const auto twin = nodes_.find(item.twin());
   if (twin == nodes_.end()) return false;
-  const Nanos before = item.kind() == Item::STARTED || item.kind() == Item::HEARD ? timing::kContact : 0ns;
+  std::int64_t since = item.time();
+  if ((item.kind() == Item::STARTED || item.kind() == Item::HEARD) && nodes_.contains(item.node())) {
+    for (const Stretch& own : nodes_.at(item.node()).account.by_time()) {
+      if (own.from <= item.time()) since = own.from - timing::kContact.count();
+    }
+  }
   return std::ranges::any_of(twin->second.account.stretches(), [&](const Stretch& stretch) {
     const Nanos coming = stretch.endings.empty() && item.kind() != Item::UNHEARD ? kLongestSilence : 0ns;
-    return stretch.run != Stretch::kNeverHeard && stretch.from + before.count() <= item.time() &&
+    return stretch.run != Stretch::kNeverHeard && stretch.from <= since &&
            item.time() < stretch.through + coming.count();
   });
 }
