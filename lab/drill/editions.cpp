@@ -101,7 +101,8 @@ void Editions::gather() {
   }
   for (const FlowId id : present(whole.flows)) whole.processes[whole.flows[id].node].flows.push_back(id);
   for (const DestinationId id : present(whole.destinations)) {
-    for (const ProcessId node : whole.destinations[id].nodes()) whole.processes[node].destinations.push_back(id);
+    for (const ProcessId node : whole.destinations[id].nodes())
+      whole.processes[node].destinations.push_back(id);
   }
   for (const DestinationId id : present(first_.destinations))
     whole.destinations.edit()[id].first_route = first_.destinations[id].first_route;

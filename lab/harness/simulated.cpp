@@ -28,7 +28,9 @@ class SimulatedPlant final : public Harness {
     if (company != nullptr) company->join(world_);
     world_.on_ring = [&judge](ProcessId node, Bytes ring) { judge.attach(node, ring); };
     world_.on_output = [this, &judge](ProcessId node) { judge.scan(world_.now(), node); };
-    world_.on_added_ring = [&judge](DestinationId id, ProcessId node, Bytes ring) { judge.attach_added(id, node, ring); };
+    world_.on_added_ring = [&judge](DestinationId id, ProcessId node, Bytes ring) {
+      judge.attach_added(id, node, ring);
+    };
     Dice dice(seed);
     for (ProcessId id = 0; id < plant.processes.size(); ++id) {
       world_.at(start + dice.between(0ns, kLaunchSpread), [this, id] { world_.start(id); });

@@ -231,7 +231,10 @@ class Grounds {
   bool is_out_of_reach(ProcessId node) const {
     return faults_.may_hold_up(node, lately()) || is_joining(node);
   }
-  bool node_is_out_of_reach() const { return refused_.destination && std::ranges::all_of(destination().nodes(), [&](ProcessId node) { return is_out_of_reach(node); }); }
+  bool node_is_out_of_reach() const {
+    return refused_.destination &&
+           std::ranges::all_of(destination().nodes(), [&](ProcessId node) { return is_out_of_reach(node); });
+  }
 
   // Only a salvo that requires all may be refused for that, and only after a second's wait.
   bool waited_for_all() const { return salvo_.requires_all && window_.until - window_.from >= 1s; }

@@ -181,12 +181,11 @@ Judge::Judge(const Plant& plant, const JudgeOptions& options)
 Judge::~Judge() = default;
 
 void Judge::attach(ProcessId node, Bytes ring) {
-  const std::size_t count =
-      std::ranges::count_if(state_->plant.processes[node].destinations,
-                            [&](DestinationId id) { return !state_->is_added(id); });
+  const std::size_t count = std::ranges::count_if(state_->plant.processes[node].destinations,
+                                                  [&](DestinationId id) { return !state_->is_added(id); });
   if (state_->rings[node] || count == 0) return;
-  state_->rings[node] =
-      std::make_unique<RingReader>(state_->plant, node, count, state_->tapes, state_->true_lead, state_->twins_tapes);
+  state_->rings[node] = std::make_unique<RingReader>(state_->plant, node, count, state_->tapes,
+                                                     state_->true_lead, state_->twins_tapes);
   state_->rings[node]->attach(ring);
   state_->attached.push_back(state_->rings[node].get());
 }

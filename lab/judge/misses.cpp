@@ -12,11 +12,7 @@ constexpr Nanos kRestarting = 3s;  // for a process, whose clock must also lock
 class Miss {
  public:
   Miss(const Hearing& hearing, const Take& take, ProcessId node, Window window)
-      : hearing_(hearing),
-        plant_(hearing.plant),
-        take_(take),
-        node_(node),
-        window_(window) {
+      : hearing_(hearing), plant_(hearing.plant), take_(take), node_(node), window_(window) {
     for (const FaultNote& fault : hearing.faults.all()) {
       const Nanos after = fault.kind == FaultNote::Kind::down ? kRestarting
                           : stops_or_jumps(fault)             ? kAfterJump

@@ -55,7 +55,8 @@ bool RingReader::open() {
     std::memcpy(&entry, ring_.data() + header.entries_offset + i * sizeof entry, sizeof entry);
     malformed_ = !fits(entry);
     if (malformed_) break;
-    const std::span<Tape> tapes = plant_.destinations[entry.destination].twin == node_ ? twins_tapes_ : tapes_;
+    const std::span<Tape> tapes =
+        plant_.destinations[entry.destination].twin == node_ ? twins_tapes_ : tapes_;
     outputs_.push_back({ring_.subspan(entry.slots_offset), entry.slot_bytes, entry.slot_count,
                         &tapes[entry.destination], entry.level_count});
     inspectors_.emplace_back(plant_, plant_.destinations[entry.destination], tapes_[entry.destination].grid(),

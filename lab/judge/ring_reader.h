@@ -12,8 +12,8 @@ namespace fabric::lab {
 // reader is behind.
 class RingReader {
  public:
-  // `tapes` has one for each destination of the plant. The ring must hold `count` of them. So has `twins_tapes`,
-  // if any has a twin.
+  // `tapes` has one for each destination of the plant. The ring must hold `count` of them. So has
+  // `twins_tapes`, if any has a twin.
   RingReader(const Plant& plant, ProcessId node, std::size_t count, std::span<Tape> tapes,
              std::atomic<Nanos>& true_lead, std::span<Tape> twins_tapes = {});
 

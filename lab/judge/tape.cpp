@@ -14,9 +14,9 @@ constexpr std::int64_t kLongestRun = 500;
 }  // namespace
 
 std::string_view name_of(Flaw flaw) {
-  constexpr std::string_view kNames[] = {"clean",         "corrupt",     "misaligned",  "slipped",
-                                         "repeated",      "mislabelled", "marked", "twins_differ", "late",
-                                         "judge_stalled", "skipped",     "judge_unread"};
+  constexpr std::string_view kNames[] = {"clean",    "corrupt",       "misaligned", "slipped",
+                                         "repeated", "mislabelled",   "marked",     "twins_differ",
+                                         "late",     "judge_stalled", "skipped",    "judge_unread"};
   return kNames[static_cast<std::size_t>(flaw)];
 }
 

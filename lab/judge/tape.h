@@ -121,7 +121,8 @@ class Tape {
   void load(const boost::json::value& record);
 
  private:
-  void append(const Tape& from, FrameSpan run, std::span<const FlowId> route, std::int64_t first, std::int64_t end);
+  void append(const Tape& from, FrameSpan run, std::span<const FlowId> route, std::int64_t first,
+              std::int64_t end);
   void pass_over(std::int64_t end, Flaw flaw);
   std::size_t begin_run_at(std::int64_t frame);  // returns its place
 

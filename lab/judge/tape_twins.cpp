@@ -26,7 +26,9 @@ class Cursor {
       since = run->frame;
   }
 
-  std::int64_t next_change() const { return run != nullptr ? run->end : runs_.empty() ? kEnd : runs_.front().frame; }
+  std::int64_t next_change() const {
+    return run != nullptr ? run->end : runs_.empty() ? kEnd : runs_.front().frame;
+  }
   bool sends(std::size_t level) const { return run != nullptr && run->was_read() && run->plays(level); }
   std::span<const FlowId> route() const { return tape.route(*run); }
 

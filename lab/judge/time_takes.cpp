@@ -20,7 +20,9 @@ std::optional<TrueTime> first_clean_frame(const Take& take, const Tape& tape) {
     if (run.route_known && run.route > route) break;
     if (run.flaw == Flaw::none && run.route == route)
       return run.frame < named ? tape.due(named) : std::max(run.due, run.seen);
-    if (run.frame <= named && (run.flaw == Flaw::marked || run.flaw == Flaw::mixed || run.flaw == Flaw::skipped)) break;
+    if (run.frame <= named &&
+        (run.flaw == Flaw::marked || run.flaw == Flaw::mixed || run.flaw == Flaw::skipped))
+      break;
   }
   return std::nullopt;
 }

@@ -362,7 +362,8 @@ void LinkStates::set_leased(bool leased) { set_own(&State::leased, leased); }
 
 void LinkStates::set_measurements(const LinkMeter& meter) {
   const State& old = states_[self_];
-  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean), old.leased};
+  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean),
+            old.leased};
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const WayFigures way = meter.way_in(port).value_or(way_of(old, port));
     if (way == WayFigures{}) continue;

@@ -10,13 +10,17 @@ namespace {
 // One character a frame: a and b are clean frames of two sources, A and B marked ones, l is a late b, x a
 // corrupt one, and - none. The answer has ! where the twins differ.
 std::string merge_of(std::string_view first, std::string_view second) {
-  const Destination destination{.rate = {50, 1}, .link_offset = 40ms, .levels = SharedList(std::vector<Level>(1))};
+  const Destination destination{
+      .rate = {50, 1}, .link_offset = 40ms, .levels = SharedList(std::vector<Level>(1))};
   const auto tape_of = [&](std::string_view frames) {
     Tape tape(destination);
     for (std::size_t at = 0; at < frames.size(); ++at) {
       const char each = frames[at];
       const bool marked = each == 'A' || each == 'B';
-      const Flaw flaw = marked ? Flaw::marked : each == 'l' ? Flaw::late : each == 'x' ? Flaw::corrupt : Flaw::none;
+      const Flaw flaw = marked        ? Flaw::marked
+                        : each == 'l' ? Flaw::late
+                        : each == 'x' ? Flaw::corrupt
+                                      : Flaw::none;
       const FlowId flow = each == 'a' || each == 'A' ? 0 : 1;
       const auto frame = static_cast<std::int64_t>(at + 1);
       const TrueTime due{tape.grid().due(frame)};
@@ -31,8 +35,12 @@ std::string merge_of(std::string_view first, std::string_view second) {
   std::string frames;
   for (const FrameSpan& run : tape.runs()) {
     const bool old = tape.route(run)[0] == 0;
-    const std::map<Flaw, char> letters{{Flaw::none, old ? 'a' : 'b'}, {Flaw::marked, old ? 'A' : 'B'},
-                                       {Flaw::late, 'l'}, {Flaw::corrupt, 'x'}, {Flaw::mixed, '!'}, {Flaw::skipped, '-'}};
+    const std::map<Flaw, char> letters{{Flaw::none, old ? 'a' : 'b'},
+                                       {Flaw::marked, old ? 'A' : 'B'},
+                                       {Flaw::late, 'l'},
+                                       {Flaw::corrupt, 'x'},
+                                       {Flaw::mixed, '!'},
+                                       {Flaw::skipped, '-'}};
     frames.append(run.end - run.frame, letters.at(run.flaw));
   }
   return frames;

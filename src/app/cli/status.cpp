@@ -20,8 +20,8 @@ struct Listing {
 
 const Listing kDestinations{
     "destinations",
-    {"name", "status", "wanted", "active", "alignment", "within_us", "protection", "lost_twin", "loss_spells", "offset",
-     "needs", "lost_frames", "lock", "reason", "alarm", "overbooked"},
+    {"name", "status", "wanted", "active", "alignment", "within_us", "protection", "lost_twin", "loss_spells",
+     "offset", "needs", "lost_frames", "lock", "reason", "alarm", "overbooked"},
     {"live", "idle"}};
 const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};
 const Listing kNodes{

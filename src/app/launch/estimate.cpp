@@ -165,7 +165,8 @@ Estimate estimate(const Plant& plant, bool shared_memory, std::span<const LinkId
   std::vector<bool> watched(plant.sources.size());
   for (const Destination& destination : plant.destinations) {
     for (const Level& level : destination.levels) {
-      for (const ProcessId node : destination.nodes()) tally.sum.load[node] += level.output ? plain_rtp_load(level.format) : 0;
+      for (const ProcessId node : destination.nodes())
+        tally.sum.load[node] += level.output ? plain_rtp_load(level.format) : 0;
     }
     for (const FlowId flow : whole_flows(destination.first_route)) {
       if (flow == kNoFlow) continue;

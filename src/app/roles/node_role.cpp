@@ -122,15 +122,18 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
                    edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
 }
 
-// Word of a lease goes by the links, which may carry media where control does not pass. That of a twin that has
-// since died, or is beyond a partition, is stale. But with all its own links down, it is this node that is lost.
+// Word of a lease goes by the links, which may carry media where control does not pass. That of a twin that
+// has since died, or is beyond a partition, is stale. But with all its own links down, it is this node that
+// is lost.
 void NodeRole::watch_twins(LocalTime now) {
   link_states().set_leased(agent_.has_lease(now));
   agent_.give_way(now, [&](ProcessId twin) {
-    const auto reaches = [&](Plane plane) { return paths().hops_to(twin, plane)[self_] != Paths::kUnreachable; };
+    const auto reaches = [&](Plane plane) {
+      return paths().hops_to(twin, plane)[self_] != Paths::kUnreachable;
+    };
     const auto is_up = [&](const Port& port) { return paths().link_up(port.link); };
-    return link_states().is_leased(twin) &&
-           (std::ranges::any_of(kPlanes, reaches) || std::ranges::none_of(plant_->processes[self_].ports, is_up));
+    return link_states().is_leased(twin) && (std::ranges::any_of(kPlanes, reaches) ||
+                                             std::ranges::none_of(plant_->processes[self_].ports, is_up));
   });
 }
 

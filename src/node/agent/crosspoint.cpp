@@ -308,7 +308,9 @@ bool Crosspoint::awaits_take(FrameNumber frame) {
   return !has_first_try(frame) && std::ranges::count(hints_, frame, &Hint::rescued) != 0;
 }
 
-bool Crosspoint::lacks_media(FrameNumber frame) { return has_first_try(frame) && !prepare_cut(frame, true, false); }
+bool Crosspoint::lacks_media(FrameNumber frame) {
+  return has_first_try(frame) && !prepare_cut(frame, true, false);
+}
 
 // A source that has made a take miss once is not waited for again.
 bool Crosspoint::has_first_try(FrameNumber frame) {

@@ -47,8 +47,7 @@ bool LonePlanes::leave_one(const Plant& plant, const Paths& paths, ProcessId sel
     const PlaneSet late = planes_too_late(plant, paths, spec, route);
     const AlignedFlows aligned = aligned_flows(spec, route);
     const auto fails = [&](Plane plane) {
-      return would_mute(plant, paths, {aligned.data(), aligned.size()},
-                        spec.tolerance, plane) ||
+      return would_mute(plant, paths, {aligned.data(), aligned.size()}, spec.tolerance, plane) ||
              would_lean_too_far(plant, paths, spec, route, plane);
     };
     known = {{route.begin(), route.end()}, late.red != late.blue || std::ranges::any_of(kPlanes, fails)};

@@ -52,11 +52,10 @@ void Edges::set_outputs(const Plant& plant, ProcessId self) {
       if (!destination.levels[level].output) continue;
       const std::string cname = destination.name + "@" + plant.processes[destination.node].name;
       const Level sent = edge::as_sent_by(destination, destination.levels[level], self);
-      const std::uint32_t ssrc =
-          edge::ssrc_of(plant, destination.node, "output " + destination.name + '\n' + destination.levels[level].name);
+      const std::uint32_t ssrc = edge::ssrc_of(
+          plant, destination.node, "output " + destination.name + '\n' + destination.levels[level].name);
       if (std::unique_ptr<edge::Paced> paced = pace(destination.levels[level].format)) {
-        edge::RtpOutput output(destination, sent, cname, paced->outbox(), ssrc,
-                               paced->counts());
+        edge::RtpOutput output(destination, sent, cname, paced->outbox(), ssrc, paced->counts());
         output.pacer().watch_departures();
         output.take_turns(0, 1);
         PacedOutput& added =

@@ -123,7 +123,8 @@ class Admission {
   // Each is for one node, so that twins are judged in turn.
   Admitted check(const Destination& destination, const Route& route);
   Outlook check_prospects(const Destination& destination, const Route& route);
-  std::optional<Admitted> check_roughly(const Destination& destination, const Route& route, std::size_t flows);
+  std::optional<Admitted> check_roughly(const Destination& destination, const Route& route,
+                                        std::size_t flows);
   std::optional<Fetch> fetch_time(const Destination& destination, FlowId flow, bool two_clocks);
 
   std::string check_formats(const Destination& destination, const Route& route) const;

@@ -62,7 +62,8 @@ Silences::Edges Silences::edges_of(const Account& account, const Spans& watched)
   return edges;
 }
 
-// Whether the other twin has given an account of that time, or is about to. Twins that start together both say so.
+// Whether the other twin has given an account of that time, or is about to. Twins that start together both
+// say so.
 bool Silences::twin_speaks(const Item& item) const {
   const auto twin = nodes_.find(item.twin());
   if (twin == nodes_.end()) return false;

@@ -20,7 +20,8 @@ pb::Blemish common_part(const pb::Blemish& first, const pb::Blemish& second) {
   part.set_last_frame(ends.last_frame());
   part.set_end_offset(ends.end_offset());
   part.set_cleared(ends.cleared());
-  part.set_frames(std::min<std::int64_t>({first.frames(), second.frames(), part.last_frame() - part.first_frame() + 1}));
+  part.set_frames(
+      std::min<std::int64_t>({first.frames(), second.frames(), part.last_frame() - part.first_frame() + 1}));
   return part;
 }
 

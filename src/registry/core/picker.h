@@ -46,7 +46,7 @@ class Picker {
     PlantTime opens;
     PlantTime bound;
     bool alone = false;
-    bool own = false;  // this leader proposed it, so no other has picked
+    bool own = false;      // this leader proposed it, so no other has picked
     PlantTime begun = {};  // its hints had left by then
     PlantTime forecast = PlantTime::max();
     PlantTime entry_at = PlantTime::max();  // as in its Forecast

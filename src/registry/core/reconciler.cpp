@@ -74,8 +74,9 @@ void Reconciler::repair() {
     // A twin has missed a take that is settled, since the other cut. The repair brings it the timeline.
     for (const auto& [which, report] : said->takes) {
       const Timeline& timeline = context_.state.timeline(which.first);
-      if (context_.plant.destinations[which.first].twin && has_missed(static_cast<TakeState>(report.state())) &&
-          reports_.is_current(node) && said->revision >= timeline.revision &&
+      if (context_.plant.destinations[which.first].twin &&
+          has_missed(static_cast<TakeState>(report.state())) && reports_.is_current(node) &&
+          said->revision >= timeline.revision &&
           std::ranges::count(timeline.takes, which.second, &Take::key) == 0)
         destinations.push_back(which.first);
     }

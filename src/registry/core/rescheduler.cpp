@@ -103,7 +103,8 @@ std::set<ProcessId> Rescheduler::unheard(const Record& salvo, const Misses& miss
     const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
     const Destination& destination = context_.plant.destinations[route.destination];
     // A node that has been silent for this long is not slow but gone.
-    if (take == nullptr || context_.evidence.silent_for(context_.node_for(destination), timing::kContact)) continue;
+    if (take == nullptr || context_.evidence.silent_for(context_.node_for(destination), timing::kContact))
+      continue;
     if (due_at(destination, take->frame) < soon &&
         reports_.of(route.destination, *take).state == TakeState::accepted)
       std::ranges::copy(destination.nodes(), std::inserter(nodes, nodes.end()));
@@ -176,8 +177,8 @@ void Rescheduler::amend(const Record& salvo, const Misses& misses) {
     const int reschedules = take.reschedules;
     growths = std::max(growths, std::min(reschedules, starved > 0ns ? 2 : timing::kMostDoublings));
     rescheduled.push_back(destination);
-    const auto [cause, is_new] =
-        causes.try_emplace(describe_miss(context_.plant, context_.node_for(spec), report->miss()), amend.causes_size());
+    const auto [cause, is_new] = causes.try_emplace(
+        describe_miss(context_.plant, context_.node_for(spec), report->miss()), amend.causes_size());
     if (is_new) amend.add_causes(cause->first);
     amend.add_cause_of(cause->second);
   }

@@ -77,7 +77,8 @@ void Settler::note_aired(DestinationId id, std::size_t finished, pb::SettleEntry
   const Destination& destination = context_.plant.destinations[id];
   const std::span takes(context_.state.timeline(id).takes);
   if (finished == takes.size()) return;
-  const PlantTime passed = std::max(context_.time(), context_.evidence.takes().passed_by(context_.node_for(destination)));
+  const PlantTime passed =
+      std::max(context_.time(), context_.evidence.takes().passed_by(context_.node_for(destination)));
   for (const Take& take : takes.subspan(finished)) {
     if (due_at(destination, take.place) > passed) return;
     if (take.aired || !stranded_.has_been_due(id, take) || !reports_.has_ever_aired(id, take)) continue;

@@ -58,8 +58,7 @@ bool StopAnswers::is_past_stopping(const SalvoRequest& cancel) const {
 bool StopAnswers::awaits_node(const RouteResult& route) const {
   return route.state == TakeState::closing ||
          (route.state == TakeState::withdrawn && route.destination != kNoDestination &&
-          !context_.evidence.silent_for(context_.node_for(route.destination),
-                                        timing::kContact));
+          !context_.evidence.silent_for(context_.node_for(route.destination), timing::kContact));
 }
 
 // A node that is cut off is excused only while the frame is still to come.

@@ -57,7 +57,8 @@ bool StrandedTakes::may_have_aired(DestinationId destination, const Take& take) 
   const PlantTime due = due_at(spec, take.place);
   const PlantTime ahead = context_.time() + kLeastJump;
   if (due <= ahead || take.yields) return false;
-  if (take.aired || context_.evidence.takes().is_due_again(context_.node_for(spec), destination, take.key)) return true;
+  if (take.aired || context_.evidence.takes().is_due_again(context_.node_for(spec), destination, take.key))
+    return true;
   if (has_had_its_say(context_.node_for(spec))) return false;
   const JumpBack& logged = context_.sittings.reached().jump;
   if (is_stranded(destination, take) || (take.entry <= gone_back_after_ && due <= gone_back_from_) ||
@@ -82,7 +83,8 @@ bool StrandedTakes::is_out_of_order(DestinationId destination, bool is_changing)
   follow_time();
   const Destination& spec = context_.plant.destinations[destination];
   const bool is_unheard = context_.steady() < nodes_heard_by_;
-  if (!(is_unheard || may_be_stranded_ || is_ahead(context_.node_for(spec))) || !reports_.is_current(context_.node_for(spec)))
+  if (!(is_unheard || may_be_stranded_ || is_ahead(context_.node_for(spec))) ||
+      !reports_.is_current(context_.node_for(spec)))
     return false;
   const auto is_in_the_way = [&](const Take& take) {
     const PlantTime due = due_at(spec, take.place);

@@ -52,7 +52,8 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
       entry.mutable_amend()->add_withdrawn(id);
     } else if (overdue || context_.evidence.silent_for(context_.node_for(destination), timing::kContact)) {
       const bool is_due = due <= context_.time();
-      const bool inquired = !is_due || reports_.hearsay().inquire(context_.node_for(destination), awaited_since);
+      const bool inquired =
+          !is_due || reports_.hearsay().inquire(context_.node_for(destination), awaited_since);
       // What a node says counts only once it has taken up this epoch, a moment after its adoption.
       const Era era = context_.evidence.of(context_.node_for(destination)).era;
       const bool is_rejoining = context_.awaits_adoption(context_.node_for(destination)) ||

@@ -189,10 +189,9 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
       if (!judged) continue;
       const PlaneSet had = before.planes(id, route);
       const PlaneSet left = after.planes(id, route);
-      const std::string cause =
-          judged->empty() && plays
-              ? left_on_failing_plane(status.observation(id), route, had, left)
-              : *judged;
+      const std::string cause = judged->empty() && plays
+                                    ? left_on_failing_plane(status.observation(id), route, had, left)
+                                    : *judged;
       if (!cause.empty() && harm.objection.empty()) harm.objection = loss_of(plant.destinations[id], cause);
       loses = loses || !cause.empty();
       weakens = weakens || (had == PlaneSet{} && left != PlaneSet{});

@@ -106,7 +106,8 @@ void StatusSnapshot::prefetch_for(DestinationId destination) const {
 }
 
 registry::TwinWord StatusSnapshot::word_of(DestinationId id, ProcessId node) const {
-  const auto& table = node == plant_.destinations[id].twin ? contents_.twins_observations : contents_.observations;
+  const auto& table =
+      node == plant_.destinations[id].twin ? contents_.twins_observations : contents_.observations;
   return {*table[id], contents_.latest[node], age(node)};
 }
 

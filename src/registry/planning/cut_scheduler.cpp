@@ -393,8 +393,7 @@ void CutScheduler::name_routes(Plan& plan, const Parties& parties) const {
     const ProcessId node = context_.node_for(destination);
     const Party& party = parties.at(node);
     if (!party.left_behind) continue;
-    add_warning(route.reason,
-                describe_unready(plant_, node) + ", so it may cut later than the rest");
+    add_warning(route.reason, describe_unready(plant_, node) + ", so it may cut later than the rest");
     // A node that has stalled may still make the frame. One that is measured to be this far behind would
     // surely miss it, and a lock withdraws a take that misses.
     if (const Nanos behind = party.slowness.delay - party.extra; behind > timing::kArmingWait) {
@@ -410,7 +409,8 @@ PlantTime CutScheduler::entry_arrival(std::span<const ProcessId> nodes) {
 
 PlantTime CutScheduler::earliest(std::span<const DestinationId> destinations) {
   std::vector<ProcessId> nodes;
-  for (DestinationId destination : destinations) std::ranges::copy(plant_.destinations[destination].nodes(), std::back_inserter(nodes));
+  for (DestinationId destination : destinations)
+    std::ranges::copy(plant_.destinations[destination].nodes(), std::back_inserter(nodes));
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   Nanos slowest = kWriteAhead;

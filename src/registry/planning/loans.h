@@ -8,7 +8,8 @@ namespace fabric::registry {
 
 inline bool is_loan(const Plant& plant, DestinationId destination, FlowId flow) {
   return is_flow(flow) && plant.flows[flow].spare &&
-         (plant.flows[flow].node != plant.destinations[destination].node || plant.destinations[destination].twin);
+         (plant.flows[flow].node != plant.destinations[destination].node ||
+          plant.destinations[destination].twin);
 }
 
 // Null if it has never been given a stream. The state's ids must be the plant's, here and below.

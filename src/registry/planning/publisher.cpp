@@ -132,7 +132,8 @@ void Publisher::revoke_hints(const SalvoResult& result) {
   std::vector<std::pair<ProcessId, DestinationId>> rejected;
   std::set<DestinationId> standing;  // a destination that is listed twice has one route rejected
   for (const RouteResult& route : result.routes) {
-    if (route.state != TakeState::rejected || route.destination >= context_.plant.destinations.size()) continue;
+    if (route.state != TakeState::rejected || route.destination >= context_.plant.destinations.size())
+      continue;
     for (const ProcessId node : context_.plant.destinations[route.destination].nodes())
       rejected.emplace_back(node, route.destination);
   }
@@ -198,7 +199,8 @@ void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>&
     if (context_.state.timeline(destination).revision != context_.state.revision()) continue;  // only settled
     for (const ProcessId node : context_.plant.destinations[destination].nodes()) {
       destinations.emplace_back(node, destination);
-      longest_transit = std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));
+      longest_transit =
+          std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));
     }
   }
   const bool lingers = gathers && !destinations.empty() && pushes_only_copies();

@@ -44,7 +44,8 @@ std::vector<Unsettled> unsettled_flows(const Context& context, DestinationId des
     if (held == 0 || scheduled.contains(flow) || (is_old && std::ranges::all_of(outcomes, has_it))) continue;
     // One that may play beside either the old flows or the new needs room of its own.
     const bool is_apart = !salvo || (is_old && std::ranges::any_of(outcomes, has_it));
-    for (const ProcessId node : spec.nodes()) flows.push_back({is_apart ? flow : *salvo, flow, node, spec.planes, held, is_old || is_apart});
+    for (const ProcessId node : spec.nodes())
+      flows.push_back({is_apart ? flow : *salvo, flow, node, spec.planes, held, is_old || is_apart});
   }
   return flows;
 }

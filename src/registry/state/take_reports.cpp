@@ -31,7 +31,8 @@ auto weight_of(const ReportedTake& word, const Take& take) {
   constexpr TakeState kLeastFirst[] = {accepted, missed, overtaken, unknown, skipped, replaced, resumed, cut};
   const std::int64_t frame = word.report != nullptr ? word.report->frame() : take.frame.value;
   // One whose cut went as foretold had played all the takes before it.
-  return std::tuple(std::ranges::find(kLeastFirst, word.state) - std::begin(kLeastFirst), -frame, word.report == nullptr);
+  return std::tuple(std::ranges::find(kLeastFirst, word.state) - std::begin(kLeastFirst), -frame,
+                    word.report == nullptr);
 }
 
 }  // namespace

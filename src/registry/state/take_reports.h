@@ -65,7 +65,8 @@ class TakeReports {
   static bool is_gone(const Nodes& nodes, ProcessId twin, ProcessId other);
   static ReportedTake said_by(const OfNode* said, const Plant& plant, DestinationId destination,
                               const Take& take);
-  ReportedTake said_by(ProcessId node, Era era, DestinationId destination, const Withdrawal& withdrawal) const;
+  ReportedTake said_by(ProcessId node, Era era, DestinationId destination,
+                       const Withdrawal& withdrawal) const;
   static ReportedTake of(const Nodes& nodes, const Plant& plant, Era era, DestinationId destination,
                          const Take& take);
 

@@ -25,10 +25,11 @@ std::vector<NodesPart> parts_in(const Plant& plant, const SalvoResult& salvo,
         is_one_of(route.state, {TakeState::rejected, TakeState::kept, TakeState::relayed}))
       continue;
     // Of twins, the salvo waited only for the first to be ready.
-    const ProcessId node = std::ranges::min(plant.destinations[route.destination].nodes(), {}, [&](ProcessId each) {
-      const auto had = std::ranges::find(phases.nodes, each, &registry::NodePhases::node);
-      return had == phases.nodes.end() ? PlantTime::max() : NodesPart{*had}.ready();
-    });
+    const ProcessId node =
+        std::ranges::min(plant.destinations[route.destination].nodes(), {}, [&](ProcessId each) {
+          const auto had = std::ranges::find(phases.nodes, each, &registry::NodePhases::node);
+          return had == phases.nodes.end() ? PlantTime::max() : NodesPart{*had}.ready();
+        });
     ++by_node.try_emplace(node, NodesPart{{node}}).first->second.routes;
   }
   for (const registry::NodePhases& had : phases.nodes) {

@@ -12,7 +12,8 @@ constexpr std::size_t kChangesKept = 16'000;
 // Of all that a page is told in the row.
 std::size_t digest_of(const DestinationStatus& row) {
   return boost::hash_value(std::tuple(row.status, row.alignment, row.protection, row.within_us,
-                                      row.lost_frames, row.reason, row.alarm, row.wanted, row.active, row.lost_twin));
+                                      row.lost_frames, row.reason, row.alarm, row.wanted, row.active,
+                                      row.lost_twin));
 }
 
 }  // namespace

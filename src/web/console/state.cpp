@@ -144,7 +144,11 @@ void write_rows(JsonText& json, const Plant& plant, const StatusSnapshot& status
   for (const auto& [id, frames] : lost_frames) json.key(std::to_string(id)).number(frames);
   json.close('}').key("lost_twins").open('{');
   for (const auto& [id, lost] : lost_twins)
-    json.key(std::to_string(id)).open('[').number(lost).number(plant.destinations[id].other_than(lost)).close(']');
+    json.key(std::to_string(id))
+        .open('[')
+        .number(lost)
+        .number(plant.destinations[id].other_than(lost))
+        .close(']');
   json.close('}');
 }
 

@@ -37,7 +37,8 @@ Received play_as_twin(const Plant& plant, const std::string& node,
     const SampleNumber first = first_sample(frame, spec.rate);
     Packet& bytes = slots[i % kOutputFramesKept];
     bytes.resize(spec.levels[1].format.instant_bytes() * (first_sample(frame + 1, spec.rate) - first));
-    std::iota(bytes.begin(), bytes.end(), static_cast<std::uint8_t>(first.value * spec.levels[1].format.instant_bytes()));
+    std::iota(bytes.begin(), bytes.end(),
+              static_cast<std::uint8_t>(first.value * spec.levels[1].format.instant_bytes()));
     if (const std::optional<Mark> mark = fate(i)) {
       if (*mark != Mark::none) std::ranges::fill(bytes, 0);
       const OutputLevel levels[] = {{0, *mark, Bytes(bytes).first(spec.levels[0].format.max_frame_bytes())},
@@ -49,7 +50,8 @@ Received play_as_twin(const Plant& plant, const std::string& node,
   }
   Received received;
   for (const std::uint16_t port : {10, 12, 20, 30}) {
-    for (const Packet& packet : io.sent[port]) received[port][wire::parse_rtp(packet)->header.sequence] = packet;
+    for (const Packet& packet : io.sent[port])
+      received[port][wire::parse_rtp(packet)->header.sequence] = packet;
   }
   return received;
 }
@@ -80,7 +82,8 @@ TEST(TwinOutputs, TheSdpAdmitsBothSenders) {
 TEST(TwinOutputs, ANodeCannotBeItsOwnTwin) {
   std::string text(kTwinsPlant);
   text.replace(text.find(R"(twin = "b")"), 10, R"(twin = "a")");
-  EXPECT_THAT([&] { parse_plant(text); }, testing::ThrowsMessage<PlantError>(testing::HasSubstr("another node")));
+  EXPECT_THAT([&] { parse_plant(text); },
+              testing::ThrowsMessage<PlantError>(testing::HasSubstr("another node")));
 }
 
 }  // namespace

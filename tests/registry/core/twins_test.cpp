@@ -1,7 +1,7 @@
 // Takes, status and capacity, for a destination that plays on two nodes.
-#include "tests/registry/core/rig.h"
-
 #include <gmock/gmock.h>
+
+#include "tests/registry/core/rig.h"
 
 namespace fabric::test {
 namespace {
@@ -22,7 +22,9 @@ class TwinNodes : public testing::TestWithParam<const char*>, public Rig {
   }
   std::string source_on(ProcessId node) { return plant.source_of(agent(node).active(0)->front()).name; }
   void cut_off_control() {
-    tap = [this](ProcessId from, ProcessId to, std::string_view) { return from != troubled && to != troubled; };
+    tap = [this](ProcessId from, ProcessId to, std::string_view) {
+      return from != troubled && to != troubled;
+    };
   }
 
   const ProcessId troubled = process(GetParam());
@@ -73,7 +75,8 @@ TEST_P(TwinNodes, ACueToAnAbsentSourceLeavesBothOnTheOldOne) {
 // The way to out2 has room for only a few sources.
 TEST_P(TwinNodes, TheNarrowerTwinLimitsWhatIsAdmitted) {
   std::string reasons;
-  for (int i = 2; i <= 8; ++i) reasons += take("mon" + std::to_string(i), "cam" + std::to_string(i))->routes[0].reason;
+  for (int i = 2; i <= 8; ++i)
+    reasons += take("mon" + std::to_string(i), "cam" + std::to_string(i))->routes[0].reason;
   EXPECT_THAT(reasons, testing::HasSubstr(R"(to "out2" lacks capacity)"));
 }
 
