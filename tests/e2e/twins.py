@@ -1,4 +1,4 @@
-"""GStreamer merges the RTP of two twins, while each in turn is frozen or killed and the source is switched."""
+"""GStreamer merges the RTP of two twins, through cuts, while each in turn is frozen or killed."""
 import itertools
 import os
 import shlex
@@ -83,7 +83,8 @@ class Twins(unittest.TestCase):
         wait_until(lambda: len(blocks(self.dir / "video", PICTURE_BYTES)) >= enough, "pictures come")
 
     def cut(self, source: str) -> int:
-        reply = self.plant.post({"id": str(time.time()), "routes": [{"destination": "pgm", "source": source}]})[1]
+        routes = [{"destination": "pgm", "source": source}]
+        reply = self.plant.post({"id": str(time.time()), "routes": routes})[1]
         self.assertEqual(reply["outcome"], "accepted", reply)
         return int(reply["routes"][0]["frame"])
 
