@@ -64,7 +64,7 @@ def run(drill: str, way: str, seed: int, options: list[str]) -> Any:
         (folder / "drill.toml").write_text(re.sub(r"(?m)^plant = .*", 'plant = "plant.toml"', text))
         command = [BUILD / "fabric-lab", "drill", folder / "drill.toml", "--simulate", "--seed", str(seed)]
         command += [*options, "--report", folder / "report.json"]
-        subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
+        subprocess.run([str(word) for word in command], stdout=subprocess.DEVNULL, check=False)
         return json.loads((folder / "report.json").read_text())
 
 
