@@ -1,5 +1,5 @@
 import { useMemo, useState } from "react";
-import { networkAlarms, outputAlarms, overbookingAlarms } from "./model/alarms";
+import { contentAlarms, networkAlarms, outputAlarms, overbookingAlarms } from "./model/alarms";
 import { bookingAlarms } from "./model/bookings";
 import { changed } from "./model/changes";
 import { gatewayAlarms } from "./model/gateways";
@@ -71,11 +71,12 @@ export function App(): React.JSX.Element {
   const View = VIEWS[shown];
   const ofOutputs = useMemo(() => outputAlarms(plant, rows, thirdParties), [plant, rows, thirdParties]);
   const ofLinks = overbookingAlarms(useSession().feed.snapshot?.reply.overbooked);
+  const ofSources = contentAlarms(useSession().feed.snapshot?.reply.content_alarms);
   const ofGateways = gatewayAlarms(useSession().records.gateways.current);
   const ofNetwork = [...hostAlarms(useSession().records.hosts.current), ...networkAlarms(plant, network)];
   const ofBookings = bookingAlarms(useSession().records.bookings.current);
-  const alarms = [...ofOutputs, ...ofBookings, ...ofLinks, ...ofGateways, ...ofNetwork].sort((a, b) =>
-    a.severity.localeCompare(b.severity),
+  const alarms = [...ofOutputs, ...ofSources, ...ofBookings, ...ofLinks, ...ofGateways, ...ofNetwork].sort(
+    (a, b) => a.severity.localeCompare(b.severity),
   );
   const show = (name: string) => () => {
     location.hash = name;

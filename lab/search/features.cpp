@@ -55,12 +55,16 @@ void interrupt(Pen& pen, Nanos within) {
 Features features_of(std::uint64_t seed) {
   const Theme& theme = theme_of(seed);
   if (seed < kFirstMappedSeed || theme.author != nullptr) return {};
+  const bool has_twins =
+      seed / kTwinsSeeds == kFirstTwinsSeed / kTwinsSeeds && !theme.alone && theme.has_room;
   Dice dice(seed, 10);
   return {.maps_sound = dice.chance(0.5),
           .compresses = dice.chance(0.5) && theme.has_room,
           .arms = dice.chance(0.5) && theme.bears_takes,
           .moves_offsets = dice.chance(0.5) && theme.write != write_offset_changes,
-          .has_twins = seed / kTwinsSeeds == kFirstTwinsSeed / kTwinsSeeds && !theme.alone && theme.has_room};
+          .falls_back = seed >= kFirstFallbackSeed && Dice(seed, 31).chance(0.5) && theme.has_room &&
+                        theme.bears_takes && !theme.alone && !has_twins,
+          .has_twins = has_twins};
 }
 
 std::string draw_compressed_format(std::uint64_t seed) {

@@ -9,6 +9,10 @@
 
 namespace fabric {
 
+namespace pb {
+class Report;
+}
+
 // Playout writes a frame once it is complete and its route is settled, but no sooner than this before it is
 // due. So a take is certain of its frame if the entry, or a hint of it, reaches the node by then. A node
 // that stalls writes further ahead.
@@ -47,6 +51,9 @@ class MediaAccess {
     return begun(destination, flow, frame);
   }
 
+  // Whether a held flow's packets are behind their timetable. Nothing if that cannot be told.
+  virtual std::optional<bool> is_overdue(FlowId /*flow*/) const { return std::nullopt; }
+
   // The destination's next frame to be written.
   virtual FrameNumber next_frame(DestinationId destination) const = 0;
 
@@ -76,6 +83,9 @@ class MediaAccess {
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;
 
+  // Adds what is seen and heard in such flows.
+  virtual void report_contents(pb::Report& /*report*/) {}
+
   // Of such a flow that is a foreign stream.
   virtual InputTrouble input_trouble(FlowId /*flow*/) const { return {}; }
 
@@ -86,6 +96,7 @@ class MediaAccess {
 struct RouteChoice {
   const Route* route = nullptr;  // all held; null until the registry has given this destination its route
   bool wait = false;             // ask again: a hinted entry or a take's media may still come
+  std::uint8_t fallback = 0;     // as in an OutputFrame
 };
 
 // The switching logic, as playout uses it. choose() and played() are on the path of every frame.

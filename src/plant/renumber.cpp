@@ -51,6 +51,10 @@ void translate_references(Plant& plant, const Numbering& ids) {
     translate(destination.node, ids.processes);
     if (destination.twin) translate(*destination.twin, ids.processes);
     translate(destination.first_route, ids.flows);
+    if (destination.fallbacks.empty()) continue;
+    std::vector<Route> fallbacks(destination.fallbacks.begin(), destination.fallbacks.end());
+    for (Route& fallback : fallbacks) translate(fallback, ids.flows);
+    destination.fallbacks = SharedList(std::move(fallbacks));
   }
   translate(plant.flow_sources, ids.sources);
   translate(plant.replicas, ids.processes);

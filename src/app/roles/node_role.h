@@ -72,6 +72,7 @@ class NodeRole final : public Station, private MediaAccess {
     return playout_.is_shed(destination, frame) ||
            feeds_.is_secure(now_, plant_->destinations[destination], flow, frame);
   }
+  std::optional<bool> is_overdue(FlowId flow) const override { return feeds_.is_overdue(now_, flow); }
   FrameNumber next_frame(DestinationId destination) const override;
   FrameNumber unwritten_from(DestinationId destination) const override {
     return playout_.unwritten_from(now_, destination);
@@ -90,6 +91,7 @@ class NodeRole final : public Station, private MediaAccess {
   Nanos write_ahead() const override { return playout_.write_ahead().promised(); }
   bool input_unprotected(FlowId flow) const override;
   InputTrouble input_trouble(FlowId flow) const override;
+  void report_contents(pb::Report& report) override;
   bool capturing(FlowId flow) const override { return capture_.capturing(flow); }
 
   const Plant* plant_;

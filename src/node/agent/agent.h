@@ -11,6 +11,7 @@
 #include "node/agent/armed_salvos.h"
 #include "node/agent/arrivals.h"
 #include "node/agent/blemishes.h"
+#include "node/agent/changeover.h"
 #include "node/agent/crosspoint.h"
 #include "node/agent/headings.h"
 #include "node/agent/lost_frames.h"
@@ -60,7 +61,8 @@ class Agent final : public Switcher {
 
   RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) override;
   StreamTag stream_named(DestinationId destination, FrameNumber frame, std::size_t level) const override {
-    return crosspoint(destination).stream_named(frame, level);
+    return lines_[slots_[destination]].on_fallback ? kUntagged
+                                                   : crosspoint(destination).stream_named(frame, level);
   }
   bool awaits_take(DestinationId destination, FrameNumber frame) override;
   bool lacks_media(DestinationId destination, FrameNumber frame) override;
@@ -120,9 +122,11 @@ class Agent final : public Switcher {
     bool needs_new_frame = false;
     bool has_played = false;  // a frame with no mark
     bool awaits_vouching = false;
-    bool gives_way = false;       // to its twin, so it outputs nothing
-    bool put_off = false;         // it is to be refreshed
-    std::uint16_t within_us = 0;  // if it is `bounded`
+    bool has_changeover : 1 = false;
+    bool on_fallback : 1 = false;  // as last chosen
+    bool gives_way : 1 = false;    // to its twin, so it outputs nothing
+    bool put_off = false;          // it is to be refreshed
+    std::uint16_t within_us = 0;   // if it is `bounded`
   };
   struct Reported {
     Observation observation;
@@ -134,6 +138,7 @@ class Agent final : public Switcher {
   };
 
   void set_destinations();
+  void follow_fallbacks();
   bool is_mine(DestinationId destination) const;
   bool is_sound(DestinationId destination, const Flows& flows) const;
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
@@ -193,6 +198,7 @@ class Agent final : public Switcher {
   bool gives_way_ = false;  // any line does
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
+  std::unordered_map<DestinationId, Changeover> changeovers_;  // of those with fallbacks
   std::vector<Reported> reported_;
   std::vector<std::uint32_t> to_refresh_;
   std::size_t needing_new_frame_ = 0;

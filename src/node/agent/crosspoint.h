@@ -150,6 +150,7 @@ class Crosspoint {
   bool leaves_to_twin(std::size_t take, FlowId flow, FrameNumber frame) const;
   bool joins_twin_late(std::size_t take, FrameNumber next) const;
   bool may_trail_twin(FrameNumber frame) const;
+  bool may_miss_pick() const;
   void follow_twin();
 
   DestinationId id_;

@@ -38,6 +38,17 @@ bool Crosspoint::may_trail_twin(FrameNumber frame) const {
          });
 }
 
+// Asked of a frame that a take may be given. A pick comes the same way as the media, so while none of that
+// comes in time, the other twin may have heard what this one has not. If only some is overdue, its source is
+// late instead.
+bool Crosspoint::may_miss_pick() const {
+  const auto count = [&](bool overdue) {
+    return std::ranges::count(holds_, overdue,
+                              [&](const Hold& held) { return media_.is_overdue(held.flow); });
+  };
+  return spec_.twin && count(true) > 0 && count(false) == 0;
+}
+
 // The log has settled takes on the other twin's word, which this one never fired. But one that it did fire,
 // and that is withdrawn, is put back on a named frame as ever.
 void Crosspoint::follow_twin() {
