@@ -44,7 +44,10 @@ bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) cons
   const TrueTime withdrawn = take.state == Take::State::cancelled
                                  ? take.salvo->cancel_sent.value_or(take.salvo->due)
                                  : take.salvo->due;
-  const ProcessId node = hearing_.plant.destinations[id_].node;
+  // A withdrawal must reach both twins.
+  const ProcessId node = std::ranges::max(hearing_.plant.destinations[id_].nodes(), {}, [&](ProcessId each) {
+    return hearing_.faults.may_hold_up(each, {withdrawn - kRecovery, until});
+  });
   // One that had cut may still be withdrawn, if a fault kept the report of that from the registry until then.
   constexpr Nanos kReporting = 500ms;
   const auto unreported_at = [&](std::optional<TrueTime> asked) {

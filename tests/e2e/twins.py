@@ -114,7 +114,7 @@ class Twins(unittest.TestCase):
             self.assertEqual([pair for pair in zip(got, wanted) if pair[0] != pair[1]][:3], [], (name, cuts))
             self.assertEqual(len(got), len(wanted))
 
-        log = self.plant.get("/api/v1/as-run?destination=pgm")
+        log = self.plant.get("/api/v1/as-run?destination=pgm&all=true")
         results = {line["result"] for line in log}
         self.assertEqual(results, {"started", "cut"}, log)
 

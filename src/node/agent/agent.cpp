@@ -102,8 +102,9 @@ RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool las
 
 void Agent::give_way(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease) {
   constexpr Nanos kForItsWord = 50ms;  // twins often lose their leases together, and must not both give way
-  if (has_lease(now)) leased_at_ = contacts_.clock().now();
-  const bool is_cut_off = contacts_.clock().now() - leased_at_ > kForItsWord;
+  const SteadyTime time = contacts_.clock().at(now);  // this may be its first turn after a long stall
+  if (has_lease(now)) leased_at_ = time;
+  const bool is_cut_off = time - leased_at_ > kForItsWord;
   if (!is_cut_off && !gives_way_) return;
   gives_way_ = false;
   std::optional<std::pair<ProcessId, bool>> last;  // like destinations come together
