@@ -11,8 +11,8 @@ namespace fabric::registry {
 bool has_twins(const Plant& plant, const Plan& plan);
 
 // Whether each of these destinations of a node has another node for which `will_do` holds.
-bool is_covered(const Plant& plant, ProcessId node, std::span<const DestinationId> destinations,
-                const auto& will_do) {
+bool has_stand_ins(const Plant& plant, ProcessId node, std::span<const DestinationId> destinations,
+                   const auto& will_do) {
   return std::ranges::all_of(destinations, [&](DestinationId id) {
     const Destination& destination = plant.destinations[id];
     return destination.twin && will_do(destination.other_than(node));
