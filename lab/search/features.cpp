@@ -63,13 +63,9 @@ Features features_of(std::uint64_t seed) {
           .arms = dice.chance(0.5) && theme.bears_takes,
           .moves_offsets = dice.chance(0.5) && theme.write != write_offset_changes,
           .falls_back = seed >= kFirstFallbackSeed && Dice(seed, 31).chance(0.5) && theme.has_room &&
-<<<<<<< HEAD
                         theme.bears_takes && !theme.alone && !has_twins,
+          .picks = dice.chance(0.6) && seed >= kFirstPickedSeed,
           .has_twins = has_twins};
-=======
-                        theme.bears_takes && !theme.alone,
-          .picks = dice.chance(0.6) && seed >= kFirstPickedSeed};
->>>>>>> trunk
 }
 
 std::string draw_compressed_format(std::uint64_t seed) {

@@ -14,11 +14,8 @@ struct Features {
   bool arms = false;
   bool moves_offsets = false;
   bool falls_back = false;
-<<<<<<< HEAD
-  bool has_twins = false;
-=======
   bool picks = false;  // every salvo that can be is open
->>>>>>> trunk
+  bool has_twins = false;
 };
 
 Features features_of(std::uint64_t seed);

@@ -58,14 +58,9 @@ add_test(NAME drills.search-weather COMMAND fabric-lab search --first 2010000000
 add_test(NAME drills.search-offsets COMMAND fabric-lab search --first 2020000000000 --seeds 30 --jobs 1 --theme offset-changes)
 add_test(NAME drills.search-locked-recovery COMMAND fabric-lab search --first 2030000000000 --seeds 8 --jobs 1 --theme locked-recovery)
 add_test(NAME drills.search-features-in-recovery COMMAND fabric-lab search --first 2040000000000 --seeds 16 --jobs 1 --theme recovery)
-<<<<<<< HEAD
 add_test(NAME drills.search-twins COMMAND fabric-lab search --first 2480000000000 --seeds 30 --jobs 1)
-add_test(NAME drills.KnownIssue.twins-history COMMAND ${must_fail} false_history $<TARGET_FILE:fabric-lab> search --first 2480000000048 --seeds 1)
-add_test(NAME drills.KnownIssue.twins-as-run COMMAND ${must_fail} logs_differ $<TARGET_FILE:fabric-lab> search --first 2480000000034 --seeds 1)
 add_test(NAME drills.twins COMMAND fabric-lab drill twins --simulate)
-=======
 add_test(NAME drills.search-picks COMMAND fabric-lab search --first 3000000000000 --seeds 60 --jobs 1)
->>>>>>> trunk
 add_test(NAME drills.search-features COMMAND fabric-lab search --first 2070000000000 --seeds 60 --jobs 1)
 
 # The link offset that is advised must play clean on drawn links.

@@ -34,20 +34,14 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
   turns_ = std::max(turns_, entry);
   for (const RouteResult& route : result.routes) {
     if (!is_pending(route.state) || route.destination == kNoDestination) continue;
-<<<<<<< HEAD
     for (const ProcessId node : context_.plant.destinations[route.destination].nodes()) {
       salvo.parties[node].destinations.push_back(route.destination);
-      Open& open = open_[route.destination];
-      open = {open.salvos + 1, std::max(open.bound, result.time)};
-=======
-    salvo.parties[context_.plant.destinations[route.destination].node].destinations.push_back(
-        route.destination);
-    open_[route.destination].push_back(key);
+      open_[route.destination].push_back(key);
+    }
     for (const Take& take : context_.state.timeline(route.destination).takes) {
       if (take.immediate && !take.is_open() && take.entry < entry && take.place <= route.frame)
         salvo.after = std::max(salvo.after,
                                due_at(context_.plant.destinations[route.destination], take.place - 1) + 1ns);
->>>>>>> trunk
     }
   }
   Nanos way{0};
@@ -158,25 +152,17 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
   holds_pick ? name(key, salvo, {held, Picked::NODE, node}, !salvo.alone) : decide(key, salvo);
 }
 
-<<<<<<< HEAD
 bool Picker::has_ready_twins(const Salvo& salvo, ProcessId node) const {
   return has_stand_ins(context_.plant, node, salvo.parties.at(node).destinations,
                        [&](ProcessId twin) { return salvo.parties.at(twin).ready; });
 }
 
-// Only the leader that proposed it knows that a silent node holds no pick.
-void Picker::decide(SalvoKey key, Salvo& salvo) {
-  const auto is_awaited = [&](const auto& each) {
-    return !each.second.ready &&
-           !(salvo.own && (is_past_waiting_for(context_, each.first) || has_ready_twins(salvo, each.first)));
-=======
 // Only the leader that proposed it knows that a silent node holds no pick. And only a node's word lets a take
 // pass an earlier one.
 bool Picker::is_awaited(const Salvo& salvo, ProcessId node) const {
   const Party& party = salvo.parties.at(node);
   const auto follows_open = [&](DestinationId id) {
     return salvos_.at(open_.at(id).front()).turn < salvo.turn;
->>>>>>> trunk
   };
   if (salvo.own && has_ready_twins(salvo, node)) return false;
   return !party.ready && (!salvo.own || !is_past_waiting_for(context_, node) ||
@@ -244,9 +230,6 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
       continue;
     }
     if (!party.ready) continue;
-<<<<<<< HEAD
-    reached.emplace_back(node, now + reach(node).first);
-=======
     // Where messages are often held up for as long, both of those may have been by chance.
     const bool is_habit =
         context_.lateness.share_held_up(node, party.detour / 2, Nanos::max()) > kWorthAFrame;
@@ -254,7 +237,6 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
         std::max(context_.lateness.of_node(context_.steady(), node).delay, is_habit ? 0ns : party.detour);
     reached.emplace_back(node, now + way_to(node) + delay);
     PlantTime time = now;
->>>>>>> trunk
     for (const DestinationId id : party.destinations)
       time = std::max(time, instant_for(plant.destinations[id], reached.back().second));
     wait_for({time, Picked::WAY, node});

@@ -50,13 +50,9 @@ class Picker {
     PlantTime opens;
     PlantTime bound;
     bool alone = false;
-<<<<<<< HEAD
-    bool own = false;      // this leader proposed it, so no other has picked
-    PlantTime begun = {};  // its hints had left by then
-=======
     std::uint64_t turn = 0;  // its place in the log's order
     bool own = false;        // this leader proposed it, so no other has picked
->>>>>>> trunk
+    PlantTime begun = {};    // its hints had left by then
     PlantTime forecast = PlantTime::max();
     PlantTime entry_at = PlantTime::max();  // as in its Forecast
     boost::container::flat_map<ProcessId, Party> parties;
@@ -77,14 +73,9 @@ class Picker {
   };
 
   void find_all();
-<<<<<<< HEAD
-  Salvo& add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone);
-  void release(Salvo& salvo);
-  bool has_ready_twins(const Salvo& salvo, ProcessId node) const;
-=======
   Salvo& add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone, Revision entry);
   void release(SalvoKey key, Salvo& salvo);
->>>>>>> trunk
+  bool has_ready_twins(const Salvo& salvo, ProcessId node) const;
   void decide(SalvoKey key, Salvo& salvo);
   Nanos way_to(ProcessId node) const;
   bool is_awaited(const Salvo& salvo, ProcessId node) const;
