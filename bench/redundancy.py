@@ -2,7 +2,7 @@
 """Simulates drills with slow machines three ways, and prints a table row for each run. See docs/twins.md.
 
   alone   the drill's own plant
-  twins   every output also plays on another machine of its room, whose network is twice as fast
+  twins   every output also plays on another machine of its room
   pool    only the outputs of the nodes that the drill slows do, on a spare machine, from the start. No pool
           that must first find the slow machine could do better.
 """
@@ -55,8 +55,8 @@ def run(drill: str, way: str, seed: int, options: list[str]) -> Any:
     drills = ROOT / "drills"
     text = (drills / f"{drill}.toml").read_text()
     plant = drills / re.findall(r'^plant = "(.*)"', text, re.MULTILINE)[0]
-    if way == "twins":  # a drill's rate into each host was fitted to its load
-        text = re.sub(r"(?<=mbit_per_s = )\d+", lambda rate: str(2 * int(rate[0])), text)
+    # A drill's rate into each host was fitted to its load, which twins double. All three ways get the same.
+    text = re.sub(r"(?<=mbit_per_s = )\d+", lambda rate: str(2 * int(rate[0])), text)
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         (folder / "traces").symlink_to(drills / "traces")
