@@ -7,6 +7,10 @@
 namespace fabric::lab {
 namespace {
 
+// These have twins, and no others, so that earlier seeds keep their stories.
+constexpr std::uint64_t kFirstTwinsSeed = 2'480'000'000'000;
+constexpr std::uint64_t kTwinsSeeds = 10'000'000'000;
+
 // Up to `lead` before one of the first `story` turning points.
 std::string just_before(Pen& pen, std::size_t story, Nanos lead) {
   if (story == 0) return pen.any_time();
@@ -51,14 +55,17 @@ void interrupt(Pen& pen, Nanos within) {
 Features features_of(std::uint64_t seed) {
   const Theme& theme = theme_of(seed);
   if (seed < kFirstMappedSeed || theme.author != nullptr) return {};
+  const bool has_twins =
+      seed / kTwinsSeeds == kFirstTwinsSeed / kTwinsSeeds && !theme.alone && theme.has_room;
   Dice dice(seed, 10);
   return {.maps_sound = dice.chance(0.5),
           .compresses = dice.chance(0.5) && theme.has_room,
           .arms = dice.chance(0.5) && theme.bears_takes,
           .moves_offsets = dice.chance(0.5) && theme.write != write_offset_changes,
           .falls_back = seed >= kFirstFallbackSeed && Dice(seed, 31).chance(0.5) && theme.has_room &&
-                        theme.bears_takes && !theme.alone,
-          .picks = dice.chance(0.6) && seed >= kFirstPickedSeed};
+                        theme.bears_takes && !theme.alone && !has_twins,
+          .picks = dice.chance(0.6) && seed >= kFirstPickedSeed,
+          .has_twins = has_twins};
 }
 
 std::string draw_compressed_format(std::uint64_t seed) {
