@@ -1,6 +1,7 @@
 #include "control/codec.h"
 
 #include "control/digest.h"
+#include "control/span.pb.h"
 
 namespace fabric {
 namespace {
@@ -115,7 +116,18 @@ std::shared_ptr<const SalvoResult> untimely_result(const SalvoRequest& request, 
   return std::make_shared<const SalvoResult>(std::move(result));
 }
 
+namespace {
+
+std::shared_ptr<const pb::Span> span_in(const auto& message) {
+  if (!message.has_span()) return nullptr;
+  const auto span = std::make_shared<pb::Span>();
+  return span->ParseFromString(message.span()) ? span : nullptr;
+}
+
+}  // namespace
+
 void encode(const SalvoRequest& request, pb::Request& out) {
+  if (request.span) out.set_span(request.span->SerializeAsString());
   pb::Intent& intent = *out.mutable_intent();
   encode(request.intent, intent);
   intent.set_override_locks(request.override_locks);
@@ -166,6 +178,7 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .override_locks = request.intent().override_locks(),
                    .fingerprint = request.intent().fingerprint(),
                    .former_fingerprint = request.intent().former_fingerprint()};
+  out.span = span_in(request);
   out.caller.token_hash = request.token_hash();
   if (request.has_panel()) out.caller.panel = request.panel();
   out.forces_only_spares = request.forces_only_spares();
@@ -219,6 +232,7 @@ void encode(const SalvoResult& result, pb::Result& out) {
   out.set_verb(static_cast<std::uint32_t>(result.verb));
   out.set_subject(result.subject);
   out.set_require_all(result.require_all);
+  if (result.span) out.set_span(result.span->SerializeAsString());
   FrameNumber before;
   for (const RouteResult& route : result.routes) {
     if (route.state != TakeState::accepted || route.rescheduled || !route.reason.empty() ||
@@ -262,6 +276,9 @@ SalvoResult decode(const pb::Result& result) {
                   .verb = decode_enum(result.verb(), kLastVerb),
                   .subject = result.subject(),
                   .require_all = result.require_all()};
+  out.span = span_in(result);
+  for (int i = 0; out.span && i < out.span->parts_size(); ++i)
+    out.routes_elsewhere += out.span->parts(i).routes_size();
   out.routes.resize(std::min(result.destinations_size(), result.frames_size()));
   FrameNumber frame;
   for (std::size_t i = 0; i < out.routes.size(); ++i) {

@@ -16,6 +16,10 @@
 
 namespace fabric {
 
+namespace pb {
+class Span;
+}
+
 // In a request's route: leave this level as it is. kNoFlow clears it.
 inline constexpr FlowId kKeepFlow = kNoFlow - 1;
 inline constexpr DestinationId kNoDestination = ~DestinationId{0};
@@ -103,6 +107,7 @@ struct SalvoRequest {
   PlantTime not_before;  // with no frame: when its streams can play. It keeps its turn among takes at once.
   bool forces_only_spares = false;  // `force` then holds only for receivers' spare inputs
   Caller caller;
+  std::shared_ptr<const pb::Span> span;  // if it is one region's part of a salvo: see span.h
 
   bool forces_all() const { return force && !forces_only_spares; }
 };
@@ -199,6 +204,8 @@ struct SalvoResult {
   std::vector<Stoppage> stopped;  // of a lock, in the order of its routes
   std::vector<std::string> former;
   std::vector<CalledOff> called_off;  // but for receivers', whose routes say so
+  std::shared_ptr<const pb::Span> span;
+  std::uint32_t routes_elsewhere = 0;  // that `span` holds
 };
 
 inline std::uint32_t former(SalvoResult& salvo, const std::string& name) {

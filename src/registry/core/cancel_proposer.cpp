@@ -2,6 +2,7 @@
 
 #include "control/codec.h"
 #include "control/digest.h"
+#include "control/span.h"
 #include "registry/planning/intents.h"
 
 namespace fabric::registry {
@@ -71,6 +72,12 @@ std::optional<Wait> CancelProposer::consider(const ForwardedRequest& forwarded, 
   entry.mutable_cancel()->set_near(
       is_picked || handed_over ||
       (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
+  if (salvo != nullptr && salvo->span) {
+    const auto& sent = forwarded.request->span;
+    const PlantTime cut = frame_start(decode_frame(salvo->span->frame()), context_.plant.house_rate);
+    if (is_near_for_regions(*salvo->span, cut, sent ? decode_time(sent->cancelled()) : context_.time()))
+      entry.mutable_cancel()->set_near(true);
+  }
   if (record && entry.cancel().settings().empty() && is_for_nodes_to_stop(*record))
     entry.mutable_cancel()->set_near(true);
   if (salvo != nullptr && salvo->routes.empty())

@@ -57,7 +57,7 @@ Salvage salvage(Context& context, const Restored* restored) {
     const Migration::Replayed applied = migration.apply(*bytes, state);
     if (applied.entry.has_lamps())
       salvaged.lamps.apply(applied.entry.lamps());
-    else if (!applied.entry.has_annex())
+    else if (!applied.entry.has_annex() && !applied.entry.has_vote())
       salvaged.sittings.apply(applied.entry, applied.revision);
   }
   migration.end(state);

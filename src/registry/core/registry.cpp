@@ -44,6 +44,8 @@ void Registry::learn_restarts(std::function<PlantTime()> last_restart) {
   replica_->last_restart = std::move(last_restart);
 }
 
+void Registry::on_news_for_regions(TellRegions tell) { replica_->tell_regions = std::move(tell); }
+
 void Registry::take_edition(const Plant& plant) { replica_->take_edition(plant); }
 
 void Registry::on_control(LocalTime now, ProcessId from, std::string_view message) {

@@ -304,6 +304,8 @@ void Replica::follow_service() {
   publisher_.resume();
   context.reservations.touch_all();
   tracker.forward_all_again();
+  const History::Records& records = context.state.history().records();
+  for (std::size_t at = records.first(); own_plant.region && at < records.end(); ++at) pass_on(records[at]);
 }
 
 log::Roster Replica::kept_replicas() const {

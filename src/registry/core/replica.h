@@ -63,6 +63,7 @@ class Replica final : public log::Application {
   std::function<void(LocalTime now, ProcessId from, const pb::Control&)> hear_notice;
   std::function<PlantTime()> last_restart;
   std::function<void()> tidy;
+  std::function<void(SharedResult part, std::uint64_t content, bool stops)> tell_regions;
   Context context;
   Chronicle chronicle;
   PhaseBook phases;
@@ -107,6 +108,7 @@ class Replica final : public log::Application {
   void on_request(ProcessId from, const pb::Request& message);
   void on_activation(ProcessId node, const pb::Request& message, SalvoRequest request);
 
+  void pass_on(const std::shared_ptr<const Record>& record) const;
   void replay(std::string_view bytes);
   void follow_replay();
   void on_state_replaced();

@@ -25,6 +25,11 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
     context.stored_lamps.apply(entry->lamps());
     return lamps.note_change();
   }
+  if (entry->has_vote()) {
+    if (!context.same_plant()) return;
+    leader_.on_applied(*entry);
+    return tracker.on_vote(entry->vote());
+  }
   void_if_flawed(*entry, context.state);
   if (context.state.revision() == 0 && context.log->serving()) recorder->note_founding();
   recorder->expect_entry(*entry, context.state);
@@ -61,11 +66,26 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
       probe(entry->salvo().result().subject());
     if (entry->has_adopt()) probe(entry->adopt().node());  // its report fetches its routes
   }
+  if (own_plant.region && context.same_plant() && (entry->has_salvo() || entry->has_cancel())) {
+    leader_.on_applied(*entry);
+    for (const SalvoKey key : context.state.history().touched()) pass_on(context.state.history().record(key));
+  }
   if (entry->has_adopt()) leader_.on_adoption();
   if (entry->has_cancel()) leader_.note_cancel(entry->cancel().call());
   tally(*entry, changed.size());
   if (!context.state.closing().empty()) reconciler_.on_news();
   if (context.same_plant() || ((leaving_ || parting_) && entry->has_salvo())) tracker.on_applied(*entry);
+}
+
+// Every replica does, so that the loss of one delays no region.
+void Replica::pass_on(const std::shared_ptr<const Record>& record) const {
+  if (!in_service_ || !record || !record->result.span || !tell_regions) return;
+  const pb::Span& span = *record->result.span;
+  const PlantTime cut = frame_start(decode_frame(span.frame()), own_plant.house_rate);
+  if (std::max(cut, record->result.asked) + timing::kLatePart < context.time()) return;
+  const bool stops = stops_other_parts(record->result, !record->cancelled_by.empty());
+  if (span.step() == pb::Span::DECIDE || (stops && span.step() == pb::Span::TELL))
+    tell_regions({record, &record->result}, record->content, stops);
 }
 
 // Of an earlier release. Nobody waits for its answer, and the nodes get what comes of it as of a snapshot.

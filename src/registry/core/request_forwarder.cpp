@@ -5,6 +5,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/hedging.h"
+#include "control/span.h"
 #include "registry/core/timing.h"
 #include "registry/planning/intents.h"
 
@@ -147,6 +148,17 @@ std::vector<OpenRequest> RequestForwarder::take_answered(const pb::Entry& entry)
     const auto at = next++;
     const ForwardedRequest& forwarded = at->second.forwarded;
     if (entry.has_salvo() ? !forwarded.cancel : forwarded.call == entry.cancel().call())
+      answered.push_back(take(at));
+  }
+  return answered;
+}
+
+std::vector<OpenRequest> RequestForwarder::take_asks(const pb::SalvoEntry& vote) {
+  std::vector<OpenRequest> answered;
+  for (auto [next, end] = waiting_.equal_range(digest(vote.result().id())); next != end;) {
+    const auto at = next++;
+    const SalvoRequest& request = at->second.request();
+    if (!at->second.forwarded.cancel && is_ask(request) && request.fingerprint == vote.content())
       answered.push_back(take(at));
   }
   return answered;

@@ -38,6 +38,7 @@ class RequestForwarder {
   // Forwards those that are due. Gives back those that no leader will take up, or that are on record.
   std::vector<OpenRequest> survey();
   std::vector<OpenRequest> take_answered(const pb::Entry& entry);  // of a salvo or a cancel
+  std::vector<OpenRequest> take_asks(const pb::SalvoEntry& vote);
   void forward_all_again();
 
   // A request that is judged before it is submitted is open from when it came.

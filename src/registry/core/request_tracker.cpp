@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/digest.h"
+#include "control/span.h"
 #include "registry/core/timing.h"
 #include "registry/planning/intents.h"
 #include "registry/planning/lost_salvos.h"
@@ -28,7 +29,7 @@ std::string check_request(const SalvoRequest& request, bool cancel) {
     return fmt::format("a setting must fit in {} bytes", kMaxSettingBytes);
   }
   const bool empty =
-      request.routes.empty() && request.settings.empty() && verb_of(request.intent) == Verb::take;
+      request.routes.empty() && request.settings.empty() && verb_of(request.intent) == Verb::take && !request.span;
   if (!cancel && (empty || request.routes.size() > kMaxSalvoRoutes)) {
     return fmt::format("a salvo must have 1 to {} routes", kMaxSalvoRoutes);
   }
@@ -163,11 +164,12 @@ void RequestTracker::wait_for_entry(SalvoRequest request, bool cancel, SalvoCall
   if (untimely || past || deadline <= context_.steady())
     return give_up(open, "the request was held up for too long, so it was not passed on");
   if (quorum_.is_cut_off()) return give_up(open, kNoQuorum);
-  if (is_full() || (!cancel && overload_.refuses(context_.steady(), forwarder_.size()))) {
+  const bool may_shed = !cancel && !is_voted_on(open.request());  // other regions are about to cut
+  if (is_full() || (may_shed && overload_.refuses(context_.steady(), forwarder_.size()))) {
     ++context_.counts.requests_shed;
     return give_up(open, "the registry is overloaded, so the request was not passed on");
   }
-  if (!cancel && is_of_a_flood(open.request())) {
+  if (may_shed && is_of_a_flood(open.request())) {
     ++context_.counts.requests_shed;
     return give_up(
         open, "the plant has no CPU time for so many takes from one user, so the request was not passed on");
@@ -236,6 +238,12 @@ void RequestTracker::on_applied(const pb::Entry& entry) {
     return;
   for (const OpenRequest& open : forwarder_.take_answered(entry)) answer(open, entry);
   if (entry.has_cancel() || entry.salvo().has_intent()) stops_.answer_those_due();
+}
+
+void RequestTracker::on_vote(const pb::SalvoEntry& vote) {
+  if (!context_.log->serving()) return;
+  for (const OpenRequest& open : forwarder_.take_asks(vote))
+    open.done(std::make_shared<const SalvoResult>(decode(vote.result())));
 }
 
 void RequestTracker::answer(const OpenRequest& open, const pb::Entry& entry) {

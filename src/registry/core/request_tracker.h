@@ -31,6 +31,7 @@ class RequestTracker {
                std::optional<SalvoKey> sought = {});
 
   void on_applied(const pb::Entry& entry);
+  void on_vote(const pb::SalvoEntry& vote);
   void forward_all_again() { forwarder_.forward_all_again(); }
   void on_stall(Nanos length);
   void set_closed(bool closed) { quorum_.set_closed(closed); }

@@ -122,6 +122,8 @@ std::string add_undo_routes(const Context& context, const UnderWay& under_way, S
     return subject.empty() ? fmt::format("no salvo of {} is on record", user) : "no such salvo is on record";
   subject = record->result.id;
   if (user_of(record->result.who) != user) return "only its sender can undo it: " + record->result.who;
+  if (record->result.span && !request.span)
+    return fmt::format("salvo \"{}\" spans regions: name it, and it is undone in all of them", subject);
 
   for (const RouteResult& cut : record->result.routes) {
     if (is_edit(record->result.verb) || !can_undo(cut)) continue;

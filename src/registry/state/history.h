@@ -117,8 +117,9 @@ class History {
     std::size_t records = 0;
     std::size_t routes = 0;
 
-    void add(const Record& record) { ++records, routes += record.result.routes.size(); }
-    void remove(const Record& record) { --records, routes -= record.result.routes.size(); }
+    static std::size_t of(const SalvoResult& salvo) { return salvo.routes.size() + salvo.routes_elsewhere; }
+    void add(const Record& record) { ++records, routes += of(record.result); }
+    void remove(const Record& record) { --records, routes -= of(record.result); }
     bool exceeds(const HistoryLimits& limits, std::size_t times = 1) const {
       return records > times * limits.records || routes > times * limits.routes;
     }

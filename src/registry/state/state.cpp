@@ -31,7 +31,7 @@ std::optional<FrameNumber> first_retimed(const Timeline& timeline, const OutputT
 std::vector<DestinationId> State::apply(const pb::Entry& entry) {
   if (!is_live_format(entry.format())) throw FormatError();
   history_.forget_touched();
-  if (entry.has_annex() || entry.has_lamps()) return {};
+  if (entry.has_annex() || entry.has_lamps() || entry.has_vote()) return {};
   ++revision_;
   if (entry.has_naming()) naming_ = entry.naming();
   switch (entry.kind_case()) {
@@ -53,6 +53,7 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
       return {};
     case pb::Entry::kAnnex:
     case pb::Entry::kLamps:
+    case pb::Entry::kVote:
     case pb::Entry::KIND_NOT_SET:
       break;
   }

@@ -82,15 +82,19 @@ void show_one(const Front& front, const Call& call, const web::Reply& reply) {
 }
 
 void undo(const Front& front, const Call& call, const web::Reply& reply) {
-  Body body = read_body(call, *front.names, ask::Undo{}, kUndoKeys);
-  if (const auto& salvo = body.members["salvo"]; !salvo.is_null())
-    body.request.intent = ask::Undo{checked_id(Field(salvo, "salvo").name(), "\"salvo\"")};
-  if (const auto& listed = body.members["destinations"]; !listed.is_null())
-    body.request.routes = read_targets(listed, *front.names);
-  front.submit(std::move(body.request), reply);
+  front.submit(read_undo(call, *front.names), reply);
 }
 
 }  // namespace
+
+SalvoRequest read_undo(const Call& call, const Names& names) {
+  Body body = read_body(call, names, ask::Undo{}, kUndoKeys);
+  if (const auto& salvo = body.members["salvo"]; !salvo.is_null())
+    body.request.intent = ask::Undo{checked_id(Field(salvo, "salvo").name(), "\"salvo\"")};
+  if (const auto& listed = body.members["destinations"]; !listed.is_null())
+    body.request.routes = read_targets(listed, names);
+  return std::move(body.request);
+}
 
 bool is_open(const StatusSnapshot& status, const Record& salvo) {
   return std::ranges::any_of(salvo.result.routes, [&](const RouteResult& route) {

@@ -67,6 +67,19 @@ JsonText& write_destination_of(JsonText& json, const RouteResult& route, const N
 JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t place, const RouteResult& route,
                       const Names& names);
 
+// On the answer about one region's part of a salvo across regions.
+inline constexpr const char* kHomeHeader = "fabric-home";
+
+// On a cancel that goes to every region: the plant time at which it was sent. See is_near_for_regions.
+inline constexpr const char* kCancelledHeader = "fabric-cancelled";
+
+// On a save: the other regions have checked the routes that name their destinations.
+inline constexpr const char* kCheckedHeader = "fabric-checked";
+
+SalvoRequest read_undo(const Call& call, const Names& names);
+SalvoRequest read_fire(const Call& call, const Names& names);  // without its routes
+SalvoRequest read_cancel(const Call& call);
+
 enum class SalvoVerb : std::uint8_t { submit, look_up, cancel };
 
 web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names,

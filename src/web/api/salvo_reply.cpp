@@ -1,3 +1,4 @@
+#include "control/span.pb.h"
 #include "web/api/json_text.h"
 #include "web/api/level_runs.h"
 #include "web/api/phases_json.h"
@@ -104,6 +105,11 @@ JsonText& write_heading(JsonText& json, const SalvoResult& result, const Plant& 
   if (result.dry_run) json.key("dry_run").flag(true);
   if (result.resent) json.key("resent").flag(true);
   if (!result.who.empty()) json.key("who").text(result.who).key("asked").plain(time_text(result.asked));
+  if (result.span) {
+    json.key("home").text(result.span->home()).key("regions").open('[');
+    for (const std::string& region : result.span->regions()) json.text(region);
+    json.close(']');
+  }
   if (result.called_off.empty()) return json;
   json.key("settings").open('[');
   for (const auto& [key, reason] : result.called_off)
@@ -122,6 +128,7 @@ web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names
     write_route(json.open('{'), result, i, result.routes[i], names).close('}');
   web::Response response = json.close(']').close('}').finish(http_status(result, verb));
   response.headers["fabric-time-zone"] = names.plant().time_zone.name();
+  if (result.span) response.headers[kHomeHeader] = result.span->home();
   return response;
 }
 

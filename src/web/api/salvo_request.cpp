@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "control/digest.h"
+#include "control/span.pb.h"
 #include "plant/channel_map.h"
 #include "plant/describe.h"
 #include "plant/level_names.h"
@@ -332,6 +333,18 @@ std::string who_asks(const web::Request& request) {
 SalvoRequest Asker::sign(SalvoRequest request) const {
   request.who = who;
   if (user) request.caller.token_hash = user->token_hash();
+  return request;
+}
+
+SalvoRequest read_cancel(const Call& call) {
+  SalvoRequest request =
+      Asker(call.request).sign({.id = checked_id(call.arguments.at("id")), .patience = {call.request.age}});
+  if (const auto sent = time_in_header(call.request, kCancelledHeader)) {
+    const auto span = std::make_shared<pb::Span>();
+    span->set_step(pb::Span::CANCEL);
+    span->set_cancelled(sent->time_since_epoch().count());
+    request.span = span;
+  }
   return request;
 }
 

@@ -89,8 +89,8 @@ void find_fresh_spares(const Front& front, SalvoRequest& request) try {
 }
 
 // A misspelt name is caught now, and not when the salvo is needed.
-void keep_given_routes(const boost::json::value& given, SalvoRequest& request) {
-  for (std::size_t i = 0; i < request.routes.size(); ++i) {
+void keep_given_routes(const boost::json::value& given, bool are_checked, SalvoRequest& request) {
+  for (std::size_t i = 0; !are_checked && i < request.routes.size(); ++i) {
     if (!request.routes[i].refusal.empty())
       throw cannot_save(fmt::format("routes[{}]: {}", i, request.routes[i].refusal), request.routes[i].name);
   }
@@ -180,7 +180,7 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
       return save_current(front, request, destinations, front.expecting(request, reply));
     }
     find_fresh_spares(front, request);
-    keep_given_routes(body.members["routes"], request);
+    keep_given_routes(body.members["routes"], call.request.headers.contains(kCheckedHeader), request);
     front.submit(request, reply);
   });
 }
@@ -265,6 +265,10 @@ void read_streams(const boost::json::value* listed, std::span<const pb::Setting>
 }
 
 }  // namespace
+
+SalvoRequest read_fire(const Call& call, const Names& names) {
+  return read_body(call, names, ask::Fire{name_in(call)}, kFireKeys).request;
+}
 
 JsonText& write_saved(JsonText& json, const pb::Saved& saved) {
   json.key("name").text(saved.name()).key("description").text(saved.description());
