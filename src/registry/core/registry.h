@@ -51,7 +51,7 @@ class Registry {
 
   // Called, inside any other call, with this region's record of a salvo across regions: once the others must
   // be told of its frame, or that they are to stop. It is called again after each break in service.
-  using TellRegions = std::function<void(std::shared_ptr<const SalvoResult>, std::uint64_t content, bool stops)>;
+  using TellRegions = std::function<void(std::shared_ptr<const SalvoResult>, bool stops)>;
   void on_news_for_regions(TellRegions tell);
 
   void watch_stalls(const Stalls& stalls);  // this process's own

@@ -63,7 +63,7 @@ class Replica final : public log::Application {
   std::function<void(LocalTime now, ProcessId from, const pb::Control&)> hear_notice;
   std::function<PlantTime()> last_restart;
   std::function<void()> tidy;
-  std::function<void(SharedResult part, std::uint64_t content, bool stops)> tell_regions;
+  std::function<void(SharedResult part, bool stops)> tell_regions;
   Context context;
   Chronicle chronicle;
   PhaseBook phases;

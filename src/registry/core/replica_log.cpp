@@ -85,7 +85,7 @@ void Replica::pass_on(const std::shared_ptr<const Record>& record) const {
   if (std::max(cut, record->result.asked) + timing::kLatePart < context.time()) return;
   const bool stops = stops_other_parts(record->result, !record->cancelled_by.empty());
   if (span.step() == pb::Span::DECIDE || (stops && span.step() == pb::Span::TELL))
-    tell_regions({record, &record->result}, record->content, stops);
+    tell_regions({record, &record->result}, stops);
 }
 
 // Of an earlier release. Nobody waits for its answer, and the nodes get what comes of it as of a snapshot.
