@@ -70,6 +70,21 @@ JudgeOptions read_judge(const boost::json::value& json) {
   return options;
 }
 
+AcrossSpec read_across(const boost::json::value& json) {
+  JsonFields fields(json);
+  AcrossSpec spec;
+  take(spec.salvos_per_s, fields.number("salvos_per_s", 0.01, 1000));
+  take(spec.routes, fields.integer("routes", 1, 1000));
+  take(spec.all_share, fields.number("all_share", 0, 1));
+  take(spec.far_share, fields.number("far_share", 0, 1));
+  take(spec.cue_share, fields.number("cue_share", 0, 1));
+  take(spec.cancel_share, fields.number("cancel_share", 0, 1));
+  spec.apart = fields.flag("apart");
+  spec.mishap_interval = fields.time("mishap_interval");
+  fields.refuse_unread();
+  return spec;
+}
+
 void read_limits(const boost::json::value& json, const std::string& path, bool at_most,
                  std::vector<Limit>& limits) {
   if (json.is_number()) return limits.push_back({path, json.to_number<double>(), at_most});
@@ -103,6 +118,7 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   drill.linearizable = fields.flag("linearizable");
   drill.wrap_after = fields.time("wrap_after");
   if (const auto* traffic = fields.find("traffic")) drill.traffic = read_traffic(*traffic);
+  if (const auto* across = fields.find("across")) drill.across = read_across(*across);
   if (const auto* judge = fields.find("judge")) drill.judge = read_judge(*judge);
   if (const auto* limits = fields.find("at_most")) read_limits(*limits, "", true, drill.limits);
   if (const auto* limits = fields.find("at_least")) read_limits(*limits, "", false, drill.limits);

@@ -23,6 +23,18 @@ struct Limit {
   bool at_most = true;
 };
 
+// Salvos whose destinations are in several regions, beside each region's own traffic.
+struct AcrossSpec {
+  double salvos_per_s = 3;
+  std::size_t routes = 2;  // in each region
+  double all_share = 0.5;
+  double far_share = 0.5;  // of the salvos, whose routes may take other regions' sources
+  double cue_share = 0;
+  double cancel_share = 0;
+  bool apart = false;                    // they use only the destinations that the traffic never switches
+  std::optional<Nanos> mishap_interval;  // then a region is cut off or loses its leader, during a salvo
+};
+
 struct Drill {
   std::string name;
   std::filesystem::path plant_file;
@@ -45,6 +57,7 @@ struct Drill {
   bool heals = false;         // simulated: every fault ends, and the plant must then come back to what it was
   bool linearizable = false;  // also check the history of routes; for small plants
   std::optional<WorkloadSpec> traffic;
+  std::optional<AcrossSpec> across;
   JudgeOptions judge{.strict = true};  // in real time it is never strict
   std::vector<Limit> limits;
   std::vector<EventLine> events;

@@ -29,7 +29,19 @@ bool holds(const boost::json::value& figures, const Limit& limit) {
   return limit.at_most ? figure <= limit.value : figure >= limit.value;
 }
 
+std::string describe_miss(const boost::json::value& figures, const Limit& limit) {
+  const auto* found = figure_of(figures, limit);
+  return fmt::format("is {}, and must be at {} {}", found != nullptr ? serialize(*found) : "absent",
+                     limit.at_most ? "most" : "least", limit.value);
+}
+
 }  // namespace
+
+void check_limits(std::span<const Limit> limits, const boost::json::value& figures, boost::json::object& report) {
+  for (const Limit& limit : limits) {
+    if (!holds(figures, limit)) add_violation(report, {"drill", "limit", limit.field, 0, describe_miss(figures, limit)});
+  }
+}
 
 void add_violation(boost::json::object& report, const Violation& violation) {
   report["violations"].as_array().push_back(to_json(violation));
@@ -48,9 +60,7 @@ void conclude(const Drill& drill, Leeway leeway, boost::json::object& report) {
   for (const Limit& limit : limits_of(drill, figures.at("simulated") == true)) {
     if (holds(figures, limit)) continue;
     const auto* found = figure_of(figures, limit);
-    const std::string what =
-        fmt::format("is {}, and must be at {} {}", found != nullptr ? serialize(*found) : "absent",
-                    limit.at_most ? "most" : "least", limit.value);
+    const std::string what = describe_miss(figures, limit);
     const bool spared = leeway == Leeway::stalls && holds(figures.at("but_for_stalls"), limit);
     if (spared || (leeway == Leeway::any && found != nullptr)) {
       doubts.emplace_back(fmt::format("{} {}, but the host may be to blame", limit.field, what));

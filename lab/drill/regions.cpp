@@ -4,7 +4,9 @@
 
 #include "host/faults/json_fields.h"
 #include "host/runtime/layout.h"
+#include "lab/drill/across.h"
 #include "lab/drill/errors.h"
+#include "lab/drill/outcome.h"
 #include "lab/harness/company.h"
 #include "plant/names.h"
 
@@ -108,11 +110,17 @@ void add_report(boost::json::object& all, const boost::json::object& one) {
 boost::json::object run_regions_drill(std::span<const Plant> regions, const Drill& drill,
                                       std::optional<RealOptions> real) {
   if (!drill.length) throw std::invalid_argument("a drill of a plant with regions must state its `seconds`");
+  std::optional<Across> across;
+  if (drill.across) across.emplace(regions, drill);
+  std::vector<EventLine> events = across ? across->mishaps() : std::vector<EventLine>();
+  events.insert(events.begin(), drill.events.begin(), drill.events.end());
+  const auto is_across = [](const Limit& limit) { return limit.field.starts_with("across."); };
   std::vector<Drill> drills(regions.size(), drill);
   for (std::size_t at = 0; at < regions.size(); ++at) {
     drills[at].name += " in " + regions[at].region->name();
     drills[at].events.clear();
-    for (const EventLine& line : drill.events) {
+    if (across) std::erase_if(drills[at].limits, is_across);
+    for (const EventLine& line : events) {
       if (auto own = placed(line.where, [&] { return as_seen_in(regions[at], regions, line); }))
         drills[at].events.push_back(*std::move(own));
     }
@@ -124,7 +132,7 @@ boost::json::object run_regions_drill(std::span<const Plant> regions, const Dril
   company.perform([&](std::size_t at) {
     std::optional<RealOptions> own = real;
     if (own && !own->keep.empty()) own->keep /= regions[at].region->name();
-    reports[at] = run_drill(regions[at], drills[at], own, &company);
+    reports[at] = run_drill(regions[at], drills[at], own, &company, across ? &*across : nullptr);
   });
 
   boost::json::object all{{"drill", drill.name}};
@@ -136,6 +144,17 @@ boost::json::object run_regions_drill(std::span<const Plant> regions, const Dril
   for (auto& kind : all["take_ms"].as_object()) kind.value() = main_figures(kind.value());
   for (const boost::json::object& report : std::span(reports).subspan(1)) add_report(all, report);
   all["regions"] = boost::json::array(reports.begin(), reports.end());
+  if (!across) return all;
+
+  boost::json::object found = across->report();
+  std::vector<Limit> limits;
+  if (!real) std::ranges::copy_if(drill.limits, std::back_inserter(limits), is_across);
+  check_limits(limits, boost::json::object{{"across", found}}, found);
+  for (const auto& violation : found.at("violations").as_array()) {
+    all["violations"].as_array().push_back(violation);
+    all["outcome"] = "failed";
+  }
+  all["across"] = std::move(found);
   return all;
 }
 

@@ -10,6 +10,7 @@
 #include "app/launch/placement.h"
 #include "host/faults/json_fields.h"
 #include "host/runtime/pin.h"
+#include "lab/drill/across.h"
 #include "lab/drill/as_run_audit.h"
 #include "lab/drill/healing.h"
 #include "lab/drill/outcome.h"
@@ -184,7 +185,7 @@ void run_watching_load(Harness& harness, TrueTime until, Judge& judge, std::opti
 
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
                             Judge& judge, bool watch_host, std::optional<double> cpus, bool audits,
-                            const std::vector<int>& all_cpus, Company* company) {
+                            const std::vector<int>& all_cpus, Company* company, Across* across) {
   const auto meet = [&] { company != nullptr ? company->meet(harness) : void(); };
   AnswerCheck history(plant);
   Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience,
@@ -198,17 +199,20 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   std::optional<Healing> healing;
   if (audits && drill.heals) healing.emplace(plant, drill, harness);
 
+  if (across != nullptr) across->join(plant.region->number, harness, clients);
   meet();
   const Usage before = harness.usage();
   const TrueTime begin = harness.now();
   judge.begin(begin);
   script.play(harness, clients, injuries);
+  if (across != nullptr) across->play(plant.region->number, begin);
   clients.poll_destinations(drill.poll);
   run_watching_load(harness, begin + script.length(), judge, cpus);
   judge.end(harness.now());
   const Usage spent = harness.usage().since(before);
 
   run_watching_load(harness, harness.now() + drill.settle, judge, cpus);
+  if (across != nullptr) across->look_up_all(plant.region->number);
   const std::size_t unasked = ask_last_questions(plant, harness, clients, all_cpus);
   meet();
   injuries.finish();
@@ -221,6 +225,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   const TrueTime end = harness.now();
   harness.halt();
   const Verdict verdict = judge.finish(end);
+  if (across != nullptr) across->note_outputs(plant.region->number, judge);
 
   boost::json::object report = report_findings(verdict, spent, script.length(), unasked);
   report["launch_s"] = launch ? boost::json::value(to_seconds(*launch)) : nullptr;
@@ -246,7 +251,8 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
 }  // namespace
 
 boost::json::object run_drill(const Plant& plant, const Drill& drill, const std::optional<RealOptions>& real,
-                              Company* company) {
+                              Company* company, Across* across) {
+  if (drill.across && across == nullptr) throw std::invalid_argument("`across` needs a plant with regions");
   if (plant.replicas.empty()) throw std::invalid_argument("a drill needs a plant with a registry");
   Script script(plant, drill);
   const Plant& whole = script.editions().whole();
@@ -280,7 +286,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill, const std:
   report["weather"] = weather;
   try {
     const auto findings = conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls, cpus,
-                                  !real, all_cpus, company);
+                                  !real, all_cpus, company, across);
     report.insert(findings.begin(), findings.end());
   } catch (...) {
     harness->flush();
@@ -318,12 +324,22 @@ std::string summarise_floors(const boost::json::value& over) {
       value_to<std::string>(worst.at("slowest")));
 }
 
+std::string summarise_across(boost::json::object across) {
+  const boost::json::array violations = across.at("violations").as_array();
+  across.erase("violations");
+  std::string text = fmt::format("across regions: {}\n  {}\n", violations.empty() ? "passed" : "FAILED", serialize(across));
+  for (std::size_t i = 0; i < std::min(violations.size(), kViolationsShown); ++i)
+    text += "  " + describe_violation(violations[i]) + "\n";
+  return text;
+}
+
 }  // namespace
 
 std::string summarise(const boost::json::object& report) {
   if (const auto* regions = report.if_contains("regions")) {
     std::string text;
     for (const auto& each : regions->as_array()) text += summarise(each.as_object());
+    if (const auto* across = report.if_contains("across")) text += summarise_across(across->as_object());
     return text;
   }
   const auto number = [&](std::string_view key) { return report.at(key).to_number<double>(); };

@@ -360,6 +360,8 @@ Verdict Judge::finish(TrueTime now) {
   return std::move(verdict);
 }
 
+const Tape& Judge::tape(DestinationId destination) const { return state_->tapes.at(destination); }
+
 std::vector<Violation> Judge::audit(const LogAsRead& log, TrueTime until) {
   State& state = *state_;
   Hearing hearing{state.plant, state.options, state.tapes, state.ledger, state.faults, state.measured, until};

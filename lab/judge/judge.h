@@ -13,6 +13,7 @@
 namespace fabric::lab {
 
 struct LogAsRead;
+class Tape;
 
 // A run goes: attach the rings; watch or scan until all_playing; begin; traffic and faults; end; a few
 // quiet seconds with lookups and a last list of destinations; finish. Any thread may make any call.
@@ -71,6 +72,8 @@ class Judge {
   // After `finish`: what is false in a replica's as-run log, or lacking of the frames that were due by
   // `until`.
   std::vector<Violation> audit(const LogAsRead& log, TrueTime until);
+
+  const Tape& tape(DestinationId destination) const;  // after `finish`
 
   // Across hosts: a witness on each ends with `testify`, and one judge hears them all and then finishes.
   boost::json::object testify();

@@ -252,6 +252,7 @@ void Ledger::record_attempt(const Exchange& exchange, const json::value& reply) 
     salvo.overrides = field(request, "override") == true;
     salvo.requires_all = field(request, "require") == "all";
     salvo.saved = field(request, "saved") == true;
+    salvo.is_part = field(request, "part") == true;
     salvo.undoes_last = undo && !member(request, "salvo");
     if (undo) salvo.undoes = text(field(request, "salvo"));
     add_takes(salvo, field(request, "routes"));
@@ -267,6 +268,7 @@ void Ledger::record_attempt(const Exchange& exchange, const json::value& reply) 
 void Ledger::keep_refusals(Salvo& salvo, const Exchange& exchange, const json::value& reply) {
   const auto routes = items(field(reply, "routes"));
   const bool logged = exchange.status / 100 == 2;
+  if (salvo.is_part) return;
   if (logged && std::exchange(salvo.refusals_kept, true)) return;
   const Refused whole{.salvo = &salvo,
                       .via = exchange.via,

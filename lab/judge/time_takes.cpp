@@ -126,7 +126,7 @@ void time_takes(Hearing& hearing) {
   for (const Salvo& salvo : hearing.ledger.salvos) {
     if (salvo.due < hearing.measured.from || salvo.due >= hearing.measured.until) continue;
     verdict.route_changes += salvo.takes.size();
-    if (salvo.asked_frame || salvo.cancel_sent) continue;
+    if (salvo.asked_frame || salvo.cancel_sent || salvo.is_part) continue;
 
     const Timing timing = time_salvo(hearing, salvo);
     const bool spoiled = hearing.faults.host_spoiled({salvo.due, salvo.due + kUnderWay});

@@ -1,140 +1,7 @@
-#include <fmt/format.h>
-#include <gmock/gmock.h>
-
-#include <boost/json.hpp>
-
-#include "lab/sim/federation.h"
-#include "mesh/station.h"
-#include "plant/timing.h"
-#include "tests/regions/compass.h"
+#include "tests/regions/running.h"
 
 namespace fabric::lab {
 namespace {
-
-namespace json = boost::json;
-using testing::HasSubstr;
-
-struct Answer {
-  int status = 0;
-  json::value body;
-  Nanos took{0};
-
-  std::string text(std::string_view pointer) const {
-    return json::value_to<std::string>(body.at_pointer(pointer));
-  }
-};
-
-class Running : public testing::Test {
- protected:
-  void build(const Edits& edits = {}) {
-    for (const char* region : {"east", "west", "north"}) {
-      const auto start = [this](const Plant& plant, ProcessId id, Io& io, LocalTime now,
-                                const RoleOptions& options) {
-        RunningRole role = start_role(plant, id, io, now, options);
-        stations_[plant.processes[id].name] = {&dynamic_cast<Station&>(*role.machine), &io};
-        return role;
-      };
-      federation_.add(worlds_.emplace_back(plants_.emplace_back(compass(region, edits)), 1,
-                                           TrueTime{1'800'000'000s}, start));
-    }
-  }
-
-  void start(std::size_t region) {
-    for (const ProcessId id : present(plants_[region].processes)) worlds_[region].start(id);
-  }
-
-  void play(const Edits& edits = {}) {
-    build(edits);
-    for (std::size_t region = 0; region < worlds_.size(); ++region) start(region);
-    run(6s);
-  }
-
-  void run(Nanos time) { federation_.run_until(worlds_[0].now() + time); }
-
-  std::pair<Simulation*, ProcessId> find(const std::string& name) {
-    for (Simulation& world : worlds_) {
-      const auto* found = world.plant().process_ids.find(name);
-      if (found != world.plant().process_ids.end() && !world.plant().processes[found->second].remote)
-        return {&world, found->second};
-    }
-    throw std::logic_error("no process is " + name);
-  }
-
-  void cut_off_east(Nanos time) {
-    for (Simulation& world : worlds_) {
-      Fault cut{.kind = FaultKind::link_cut, .start = world.now(), .end = world.now() + time};
-      for (ProcessId id = 0; id < world.plant().processes.size(); ++id)
-        (world.plant().processes[id].region == 0 ? cut.targets : cut.peers).push_back(id);
-      if (!cut.targets.empty()) world.inject(cut);
-    }
-  }
-
-  Answer ask(const std::string& via, const web::Request& request) {
-    const auto [world, id] = find(via);
-    const TrueTime asked = world->now();
-    std::optional<Answer> answer;
-    world->request(id, request, [&, world = world](const std::optional<web::Response>& response) {
-      answer =
-          response ? Answer{response->status, json::parse(response->body), world->now() - asked} : Answer{};
-    });
-    while (!answer) run(1ms);
-    return answer.value_or(Answer{});
-  }
-
-  Answer take(const std::string& via, const std::string& destination, const std::string& source,
-              std::string id = {}) {
-    if (id.empty()) id = std::to_string(++takes_);
-    return ask(via, {"POST", "/api/v1/salvos",
-                     fmt::format(R"({{"id": "{}", "routes": [{{"destination": "{}", "source": "{}"}}]}})", id,
-                                 destination, source)});
-  }
-
-  void expect_playing(const std::string& via, const std::string& destination, const std::string& source) {
-    const Answer shown = ask(via, {"GET", "/api/v1/destinations/" + destination});
-    EXPECT_EQ(shown.text("/status"), "live") << shown.body;
-    EXPECT_EQ(shown.text("/active/video"), source);
-    EXPECT_EQ(shown.text("/protection"), "both");
-  }
-
-  // One in the east and one in the west, both called "cue", for 100 frames from now.
-  void cue_twice() {
-    const std::int64_t frame = take("east-reg1", "east-mon2", "east-cam3").body.at("frame").as_int64() + 100;
-    for (const char* region : {"east", "west"}) {
-      const std::string body = fmt::format(
-          R"({{"id": "cue", "frame": {0}, "routes": [{{"destination": "{1}-mon1", "source": "{1}-cam2"}}]}})",
-          frame, region);
-      ASSERT_EQ(ask("east-reg1", {"POST", "/api/v1/salvos", body}).status, 201);
-    }
-  }
-
-  std::map<std::string, int> tally(const std::string& via, const std::string& list) {
-    std::map<std::string, int> counts;
-    for (const Answer answer = ask(via, {"GET", "/api/v1/" + list});
-         const json::value& row : answer.body.as_array())
-      ++counts[fmt::format("{} {}", row.at("region").as_string().c_str(),
-                           row.at("status").as_string().c_str())];
-    return counts;
-  }
-
-  // Ahead of true time.
-  Nanos lead_of(const std::string& process) {
-    const auto [station, io] = stations_.at(process);
-    const LocalTime reading{worlds_[0].now().time_since_epoch()};
-    return station->clock().plant_time(reading).time_since_epoch() -
-           io->true_time(reading).time_since_epoch();
-  }
-
-  std::deque<Plant> plants_;
-  Federation federation_;
-  std::deque<Simulation> worlds_;
-  std::map<std::string, std::pair<const Station*, const Io*>> stations_;
-  int takes_ = 0;
-};
-
-web::Request in(const char* region, web::Request request) {
-  request.headers["fabric-region"] = region;
-  return request;
-}
 
 using Tally = std::map<std::string, int>;
 
@@ -267,12 +134,9 @@ TEST_F(Running, ATakeWhoseAnswerIsLostIsUnknown) {
 
 TEST_F(Running, WhatIsNotBuiltIsRefused) {
   play();
-  const Answer across = ask("east-reg1", {"POST", "/api/v1/salvos", R"({"routes": [
-      {"destination": "east-mon1", "source": "east-cam2"}, {"destination": "west-mon1", "source": "east-cam2"}]})"});
-  EXPECT_THAT(across.text("/error"), HasSubstr("cannot yet span regions"));
   EXPECT_THAT(take("east-reg1", "east-mon1", "north-cam1").text("/routes/0/reason"),
               HasSubstr("does not import"));
-  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/locks", "", {{"fabric-region", "*"}}}).status, 400);
+  EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/inputs", "", {{"fabric-region", "*"}}}).status, 400);
   EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/locks", "", {{"fabric-region", "south"}}}).status, 404);
   EXPECT_EQ(ask("east-reg1", {"GET", "/api/v1/locks", "", {{"fabric-region", "west"}}}).status, 200);
   run(1s);
@@ -306,13 +170,12 @@ TEST_F(Running, WhatIsAnotherRegionsIsNotCalledUnknown) {
            {"POST", "/api/v1/unlock", R"({"destinations": ["west-mon1"]})"},
            {"POST", "/api/v1/acknowledge", R"({"destinations": ["west-mon1"]})"},
            {"PUT", "/api/v1/saved/a", R"({"routes": [{"destination": "west-mon1", "source": "west-cam2"}]})"},
-           in("east", {"POST", "/api/v1/salvos",
-                       R"({"routes": [{"destination": "west-mon1", "source": "west-cam2"}]})"}),
-           in(".", {"GET", "/api/v1/destinations/west-mon1"}),
+           {"POST", "/api/v1/salvos", R"({"routes": [{"destination": "west-mon1", "source": "west-cam2"}]})"},
+           {"GET", "/api/v1/destinations/west-mon1"},
            {"GET", "/api/v1/as-run?destination=west-mon1"},
            {"GET", "/api/v1/sources/west-cam1/audio-delay"},
            {"PUT", "/api/v1/sources/west-cam1/audio-delay", R"({"delay": "20ms"})"}}) {
-    EXPECT_THAT(ask("east-reg1", request).text("/error"), HasSubstr(R"(is in the region "west")"))
+    EXPECT_THAT(ask("east-reg1", in("east", request)).text("/error"), HasSubstr(R"(is in the region "west")"))
         << request.target;
   }
   EXPECT_TRUE(ask("east-reg1", {"GET", "/api/v1/locks"}).body.as_array().empty());

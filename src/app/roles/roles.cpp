@@ -78,15 +78,17 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
         view.url_of = url_of;
         view.sender_on_air = editions::sender_on_air;
         view.in_background = in_background;
+        std::optional<api::Front> own_front;
         api::Router routes =
             api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
+              own_front.emplace(front);
               editions::add_routes(router, front, editor);
               nmos_node::add_settings_api(router, front);
               api::add_measure_route(router, view, replica.clock(), relay);
               if (add_routes) add_routes(router, edition);
             });
         web::Handler own = api::make_handler(std::move(routes), edition);
-        return edition.region ? regions::for_whole_plant(edition, other_regions, std::move(own)) : own;
+        return edition.region && own_front ? regions::for_whole_plant(*own_front, self, other_regions, std::move(own)) : own;
       };
   role.web = nmos::mount([&registrar = replica.registrar()] { return nmos::registry_routes(registrar); },
                          plant, per_edition(*role.editions, options.web_context, make));

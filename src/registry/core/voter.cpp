@@ -76,8 +76,8 @@ std::optional<Wait> Voter::hold(const ForwardedRequest& ask, Nanos waited) {
   publisher_.revoke_hints(plan.result);
 
   pb::Span span = *request->span;
-  const auto earlier = promises_.find(key);  // to an earlier leader
-  const bool is_known = earlier != promises_.end() && earlier->second.asked == decode_time(span.asked());
+  const auto earlier = promises_.find(key);  // of an earlier sending, or an earlier leader's
+  const bool is_known = earlier != promises_.end();
   span.set_since(epoch_ns(is_known ? earlier->second.since : ask.asked.value_or(context_.time())));
   plan.result.span = std::make_shared<const pb::Span>(std::move(span));
   promise(plan.result, false);
@@ -115,7 +115,7 @@ bool Voter::follows_another(const Hold& hold) const {
   if (!span.at_once() || context_.steady() - hold.began > kLongestWaitForAnother) return false;
   const auto is_earlier = [&](const auto& each) {
     const Promise& other = each.second;
-    return other.at_once && !other.is_logged && other.asked < decode_time(span.asked()) &&
+    return each.first != digest(hold.request->id) && other.at_once && !other.is_logged && other.asked < decode_time(span.asked()) &&
            names_any(*hold.request, other.destinations);
   };
   return std::ranges::any_of(promises_, is_earlier) ||
@@ -236,6 +236,8 @@ std::optional<Wait> Voter::propose_part(ForwardedRequest forwarded) {
   if (span.step() == pb::Span::DECIDE) name_frame(*request, span, armed);
   if (!span.refusal().empty()) {
     request->refusal = span.refusal();
+  } else if (span.parts_size() > 0 && !span.parts(0).left_out().empty()) {
+    request->refusal = span.parts(0).left_out();
   } else if (context_.time() > frame_start(decode_frame(span.frame()), house) + timing::kLatePart) {
     request->refusal = "its region heard of it over a minute after its frame";
   }
@@ -247,6 +249,11 @@ std::optional<Wait> Voter::propose_part(ForwardedRequest forwarded) {
   if (plan.result.outcome == Outcome::accepted && plan.result.frame.value > span.frame()) {
     if (span.step() == pb::Span::DECIDE) span.set_frame(plan.result.frame.value);
     if (span.step() == pb::Span::TELL) mark_as_late(plan.result, decode_frame(span.frame()), house);
+  }
+  if (span.step() == pb::Span::DECIDE && request->require_all && plan.result.outcome != Outcome::accepted && span.refusal().empty()) {
+    span.set_refusal(plan.result.reason);
+    for (int i = 0; span.parts_size() > 0 && i < span.parts(0).routes_size() && i < std::ssize(plan.result.routes); ++i)
+      span.mutable_parts(0)->mutable_routes(i)->set_refusal(plan.result.routes[i].reason);
   }
   plan.result.asked = decode_time(span.asked());
   plan.result.span = std::make_shared<const pb::Span>(std::move(span));

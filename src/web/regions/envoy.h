@@ -32,15 +32,26 @@ class Envoy : public std::enable_shared_from_this<Envoy> {
   // result, `sent` says whether any may have acted on it and not said so.
   void send(RegionNumber to, web::Request request, bool repeatable, Transport::Done done);
 
+  // For one that may be repeated. The first final answer is the result.
+  void send_to_all(RegionNumber to, web::Request request, Nanos silence, Transport::Done done);
+  void send_to(RegionNumber to, std::size_t replica, web::Request request, Nanos silence, Transport::Done done);
+
+  // What can do without a region waits only briefly for one that was silent when it was last asked.
+  Nanos unless_silent(RegionNumber region, Nanos patience);
+
   void post(std::function<void()> task) const { transport_.post(std::move(task)); }
 
  private:
   struct Errand;
+  web::Request as_passed_on(RegionNumber to, web::Request request) const;
+  void ask(RegionNumber to, std::size_t replica, const web::Request& request, Nanos silence, Transport::Done done);
   void try_next(const std::shared_ptr<Errand>& errand);
 
   std::shared_ptr<const Region> region_;
   Transport transport_;
   std::vector<std::atomic<std::size_t>> favourites_;  // by region: the replica to ask first
+  std::vector<std::atomic<bool>> silent_;
+  std::vector<std::atomic<bool>> sought_;  // it is silent, and is being given its full time to answer
 };
 
 }  // namespace fabric::regions

@@ -10,6 +10,8 @@
 namespace fabric::regions {
 namespace {
 
+constexpr std::size_t kMostOutlines = 16;  // a Larkspur's is about 0.5 MB
+
 // Without the array's brackets.
 std::string_view rows_in(const web::Response& list) {
   const std::string_view text = list.shared_body ? *list.shared_body : list.body;
@@ -18,8 +20,25 @@ std::string_view rows_in(const web::Response& list) {
                                                                 : std::string_view();
 }
 
-void write_stale_rows(api::JsonText& json, const Plant& plant, RegionNumber region, Listed listed,
-                      const api::Call& call, const std::string& reason) {
+}  // namespace
+
+std::shared_ptr<const Outline> StaleRows::outline_of(RegionNumber region) {
+  std::unique_lock lock(mutex_);
+  if (const auto kept = outlines_.find(region); kept != outlines_.end()) return kept->second;
+  lock.unlock();
+  const auto outline =
+      std::make_shared<const Outline>(outline_of_region(plant_.edition.text, plant_.region->all[region].name));
+  lock.lock();
+  if (outlines_.size() < kMostOutlines) outlines_[region] = outline;
+  return outline;
+}
+
+void StaleRows::forget(RegionNumber region) {
+  const std::lock_guard lock(mutex_);
+  outlines_.erase(region);
+}
+
+void StaleRows::write(api::JsonText& json, RegionNumber region, Listed listed, const api::Call& call, const std::string& reason) {
   const auto patterns = [&](std::string_view key) {
     return call.find(key) ? split_patterns(*call.find(key)) : Patterns();
   };
@@ -32,7 +51,7 @@ void write_stale_rows(api::JsonText& json, const Plant& plant, RegionNumber regi
       return false;
     json.open('{').key("name").text(name).key("site").text(process.site);
     json.key("region")
-        .text(plant.region->all[region].name)
+        .text(plant_.region->all[region].name)
         .key("status")
         .plain(status)
         .key("reason")
@@ -40,7 +59,8 @@ void write_stale_rows(api::JsonText& json, const Plant& plant, RegionNumber regi
     return true;
   };
 
-  const Outline outline = outline_of_region(plant.edition.text, plant.region->all[region].name);
+  const std::shared_ptr<const Outline> kept = outline_of(region);
+  const Outline& outline = *kept;
   if (listed == Listed::nodes) {
     for (const Process& process : outline.processes) {
       if (!open_row(process.name, process)) continue;
@@ -59,25 +79,18 @@ void write_stale_rows(api::JsonText& json, const Plant& plant, RegionNumber regi
   }
 }
 
-}  // namespace
-
-std::string out_of_reach(const Plant& plant, RegionNumber region, const http::Result& result) {
-  return fmt::format("the region \"{}\" cannot be reached: {}", plant.region->all[region].name,
-                     result.response ? fmt::format("it answers {}", result.response->status) : result.error);
-}
-
-web::Response join_lists(const Plant& plant, Listed listed, const api::Call& call, web::Response own,
-                         std::span<const http::Result> answers) try {
+web::Response StaleRows::join(Listed listed, const api::Call& call, web::Response own, const Answers& answers) try {
   if (own.status != 200) return own;
   api::JsonText json;
   json.open('[');
   for (RegionNumber region = 0; region < answers.size(); ++region) {
     const std::optional<web::Response>& answer = answers[region].response;
-    if (region != plant.region->number && !(answer && answer->status == 200)) {
-      write_stale_rows(json, plant, region, listed, call, out_of_reach(plant, region, answers[region]));
-    } else if (const std::string_view rows = rows_in(answer ? *answer : own); !rows.empty()) {
-      json.raw(rows);
+    if (region != plant_.region->number && !(answer && answer->status == 200)) {
+      write(json, region, listed, call, out_of_reach(plant_.region->all[region].name, answers[region]));
+      continue;
     }
+    forget(region);
+    if (const std::string_view rows = rows_in(answer ? *answer : own); !rows.empty()) json.raw(rows);
   }
   own.body = json.close(']').finish().body;
   own.shared_body.reset();

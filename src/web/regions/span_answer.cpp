@@ -104,18 +104,6 @@ struct Tally {
 
 }  // namespace
 
-bool is_refused_whole(const SalvoResult& decision) {
-  return !decision.span->refusal().empty() || (decision.require_all && decision.outcome == Outcome::rejected &&
-                                               std::ranges::all_of(decision.routes, [](const RouteResult& route) {
-                                                 return route.state == TakeState::rejected;
-                                               }));
-}
-
-// A lock that takes the only route of a part is no cancel, and a route's reason says which it was.
-bool was_cancelled(const SalvoResult& decision) {
-  return std::ranges::none_of(decision.routes, stands, &RouteResult::state) && decision.cancelled_whole;
-}
-
 web::Response join_parts(const SalvoResult& decision, const Answers& answers, api::SalvoVerb verb,
                          const Plant& plant) {
   const pb::Span& span = *decision.span;
@@ -124,8 +112,8 @@ web::Response join_parts(const SalvoResult& decision, const Answers& answers, ap
   heading.resent = decision.resent;
   if (span.undo()) heading.subject = decision.subject;
   Routes routes;
-  if (is_refused_whole(decision)) {
-    refuse(heading, span.refusal().empty() || cancels ? decision.reason : span.refusal());
+  if (!span.refusal().empty()) {
+    refuse(heading, cancels ? decision.reason : span.refusal());
     for (const pb::Span::Part& part : span.parts())
       routes.add(part, "rejected", part.left_out().empty() ? heading.reason : part.left_out());
     return routes.write(heading, cancels ? 409 : 200, plant);

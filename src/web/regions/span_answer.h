@@ -5,10 +5,6 @@
 
 namespace fabric::regions {
 
-// Both are of the home's record.
-bool is_refused_whole(const SalvoResult& decision);
-bool was_cancelled(const SalvoResult& decision);
-
 // `answers` is by part. It is `accepted` only once every region that takes part has its own in its log.
 web::Response join_parts(const SalvoResult& decision, const Answers& answers, api::SalvoVerb verb,
                          const Plant& plant);

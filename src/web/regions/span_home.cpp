@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/digest.h"
+#include "registry/planning/context.h"
 #include "web/regions/span_answer.h"
 
 namespace fabric::regions {
@@ -100,9 +101,7 @@ void Home::decide(const Poll& poll) try {
     if (is_in(part) || part.region() == span.home()) span.add_regions(part.region());
   }
   span.set_since(span.parts(0).since());
-  SalvoRequest request = member_->request_of(span);
-  if (span.refusal().empty()) request.refusal = span.parts(0).left_out();
-  member_->front.service.submit(std::move(request), [self = shared_from_this(), respond = poll.respond](const Record& record) {
+  member_->front.service.submit(member_->request_of(span), [self = shared_from_this(), respond = poll.respond](const Record& record) {
     self->answer(record, {}, api::SalvoVerb::submit, respond);
   });
 } catch (const api::BadRequest& error) {
@@ -120,7 +119,15 @@ void Home::cancel(const pb::Span& message, const Respond& respond) {
 }
 
 void Home::answer(const Record& record, const pb::Span& message, api::SalvoVerb verb, const Respond& respond) {
-  member_->envoy->post([=, member = member_] {
+  member_->front.io.post([=, self = shared_from_this()](LocalTime now) {
+    const auto kept = self->member_->front.registry.wake(now).state.history().record(digest(record->id));
+    const bool is_stopped = kept && kept->result.span && stops_other_parts(kept->result, !kept->cancelled_by.empty());
+    self->member_->envoy->post([=] { self->ask_parts(record, is_stopped, message, verb, respond); });
+  });
+}
+
+void Home::ask_parts(const Record& record, bool is_stopped, const pb::Span& message, api::SalvoVerb verb, const Respond& respond) {
+    const std::shared_ptr<Member>& member = member_;
     web::Response own = write_salvo(*record, verb, *member->front.names);
     if (!record->span || record->span->parts().empty() || own.status == 403) return respond(std::move(own));
     const pb::Span& span = *record->span;
@@ -128,10 +135,9 @@ void Home::answer(const Record& record, const pb::Span& message, api::SalvoVerb 
       respond(join_parts(*record, answers, verb, member->plant()));
     });
     const bool cancels = verb == api::SalvoVerb::cancel;
-    const bool is_stopped = stops_other_parts(*record, was_cancelled(*record));
     for (int place = 1; place < span.parts_size(); ++place) {
       const pb::Span::Part& part = span.parts(place);
-      if (!part.left_out().empty() || is_refused_whole(*record)) {
+      if (!part.left_out().empty() || !span.refusal().empty()) {
         note(place, {});
         continue;
       }
@@ -143,7 +149,6 @@ void Home::answer(const Record& record, const pb::Span& message, api::SalvoVerb 
       member->send(part.region(), sent, cancels ? kStopPatience : kTellPatience, std::bind_front(note, place));
     }
     note(0, {std::move(own)});
-  });
 }
 
 }  // namespace fabric::regions

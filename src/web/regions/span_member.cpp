@@ -1,6 +1,7 @@
 #include "web/regions/span_member.h"
 
 #include "registry/planning/context.h"
+#include "web/http/error.h"
 
 namespace fabric::regions {
 namespace {
@@ -53,6 +54,7 @@ void Member::send(const std::string& region, const pb::Span& message, Nanos pati
                   const Transport::Done& done) {
   const RegionNumber to = number_of(region);
   if (to == plant().region->all.size()) return done({.error = "it has left the plant"});
+  if (message.step() == pb::Span::ASK && !message.require_all()) patience = envoy->unless_silent(to, patience);
   if (to != plant().region->number) return envoy->send_to_all(to, as_request(message), patience, done);
   serve(message, [done](web::Response response) { done({std::move(response)}); });
 }
@@ -97,9 +99,12 @@ SalvoCallback Member::off_thread(Use use) const {
 void Member::serve(const pb::Span& message, const Respond& respond) try {
   if (message.step() == pb::Span::ASK) return ask(request_of(message), respond);
   if (message.step() == pb::Span::TELL) return tell(request_of(message), respond);
-  stop(message, respond);
+  if (message.step() == pb::Span::STOP) return stop(message, respond);
+  const SalvoRequest request = request_of(message);
+  const auto refused = std::ranges::find_if_not(request.routes, &std::string::empty, &RouteRequest::refusal);
+  respond(refused == request.routes.end() ? web::Response{} : http::error_response(400, refused->refusal));
 } catch (const api::BadRequest& error) {
-  respond({.status = error.status, .body = error.what()});
+  respond(http::error_response(error.status, error.what()));
 }
 
 void Member::ask(SalvoRequest request, const Respond& respond) {

@@ -2,13 +2,14 @@
 // reached. The leader's side is registry::Voter.
 #pragma once
 
+#include "control/codec.h"
 #include "control/span.h"
 #include "web/api/front.h"
 #include "web/regions/answers.h"
 
 namespace fabric::regions {
 
-inline constexpr const char* kSpanPath = "/api/v1/admin/span";
+inline constexpr const char* kSpanPath = "/api/v1/regions/span";
 inline constexpr const char* kCalledOff = "it was called off before its region had logged it";
 
 // A message about `whole` for one of its regions. With no part, it says only which salvo is meant.
@@ -20,7 +21,7 @@ class Member : public std::enable_shared_from_this<Member> {
  public:
   Member(api::Front front, std::shared_ptr<Envoy> envoy) : front(std::move(front)), envoy(std::move(envoy)) {}
 
-  // An ASK, a TELL or a STOP. The answer to the first is a pb::Vote.
+  // An ASK, a TELL, a STOP or a CHECK. The answer to the first is a pb::Vote.
   void serve(const pb::Span& message, const Respond& respond);
 
   // To every replica of that region, since any one may be slow. The first that can answer does.

@@ -4,7 +4,10 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "control/digest.h"
+#include "registry/planning/context.h"
 #include "routing/requests.h"
+#include "web/http/error.h"
 #include "web/api/field.h"
 
 namespace fabric::regions {
@@ -16,7 +19,8 @@ namespace json = boost::json;
 constexpr std::size_t kMostSpanningRoutes = 10'000;
 constexpr std::size_t kMostSpanningBytes = 1U << 20U;
 
-// Every region must know it by one id.
+}  // namespace
+
 api::Call with_id(api::Call call) {
   json::value body = api::parse_json(call.request.body);
   if (body.is_object() && !body.get_object().contains("id")) {
@@ -25,8 +29,6 @@ api::Call with_id(api::Call call) {
   }
   return call;
 }
-
-}  // namespace
 
 Spanning::Spanning(const api::Front& front, ProcessId self, std::shared_ptr<Envoy> envoy, Directory& directory)
     : member_(std::make_shared<Member>(front, std::move(envoy))),
@@ -107,6 +109,33 @@ void Spanning::split(pb::Span& span, json::object body, std::optional<RegionNumb
   }
 }
 
+void Spanning::check(const api::Call& save, const Respond& respond) {
+  pb::Span span;
+  span.set_id("check");
+  split(span, {{"routes", array_at(object_in(save.request.body), "routes")}}, std::nullopt);
+  const Note note = gather(span.parts_size(), [span, respond](const Answers& answers) {
+    for (int place = 0; place < span.parts_size(); ++place) {
+      const std::optional<web::Response>& answer = answers[place].response;
+      if (!answer) return respond(http::error_response(503, out_of_reach(span.parts(place).region(), answers[place])));
+      if (answer->status != 200) return respond(as_answered(*answer));
+    }
+    respond({});
+  });
+  for (int place = 0; place < span.parts_size(); ++place) {
+    member_->send(span.parts(place).region(), message_for(span, pb::Span::CHECK, &span.parts(place)), timing::kVoteWait,
+                  std::bind_front(note, place));
+  }
+}
+
+void Spanning::if_part(const std::string& id, std::function<void(const json::object&)> use) const {
+  member_->front.io.post([member = member_, key = digest(id), use = std::move(use)](LocalTime now) {
+    const auto record = member->front.registry.wake(now).state.history().record(key);
+    member->envoy->post([use, span = record ? record->result.span : nullptr] {
+      use(span ? json::object{{"regions", json::array(span->regions().begin(), span->regions().end())}} : json::object());
+    });
+  });
+}
+
 void Spanning::with_time(std::function<void(PlantTime)> use) const {
   member_->front.io.post([member = member_, use = std::move(use)](LocalTime now) {
     member->envoy->post(std::bind_front(use, member->time(now)));
@@ -168,7 +197,7 @@ void Spanning::serve(const api::Call& call, const Respond& respond) {
   if (!message.ParseFromString(call.request.body) || !pb::Span::Step_IsValid(message.step()))
     throw api::BadRequest("this is only for other regions' replicas");
   api::checked_id(message.id());
-  const bool is_for_member = message.step() != pb::Span::DECIDE && message.step() <= pb::Span::STOP;
+  const bool is_for_member = message.step() != pb::Span::DECIDE && message.step() != pb::Span::LOOK_UP && message.step() != pb::Span::CANCEL;
   if (message.step() < pb::Span::STOP && message.parts().empty()) throw api::BadRequest("it has no part");
   if (message.lead() < 0 || Nanos{message.lead()} > timing::kFarAhead) throw api::BadRequest("its lead is too long");
   is_for_member ? member_->serve(message, respond) : home_->serve(message, respond);

@@ -7,6 +7,9 @@
 
 namespace fabric::regions {
 
+// A request for several regions must have one id in all of them. Throws BadRequest.
+api::Call with_id(api::Call call);
+
 // Any thread but the machine's may call it. Each call throws BadRequest before it has done anything.
 class Spanning : public std::enable_shared_from_this<Spanning> {
  public:
@@ -23,6 +26,12 @@ class Spanning : public std::enable_shared_from_this<Spanning> {
   // A look-up, or a cancel that was sent to every region at that time.
   void ask_home(const std::string& home, const api::Call& call, std::optional<PlantTime> cancelled,
                 const Transport::Done& done);
+
+  // Responds with 200 if each region knows the names in its routes.
+  void check(const api::Call& save, const Respond& respond);
+
+  // Gives `use` what `undo` needs if this replica's own record of that salvo is a part, or else nothing.
+  void if_part(const std::string& id, std::function<void(const boost::json::object&)> use) const;
 
   void with_time(std::function<void(PlantTime)> use) const;
 

@@ -4,387 +4,386 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
 #include <set>
 
-#include "plant/names.h"
-#include "web/api/json_text.h"
+#include "registry/state/library.h"
 #include "web/api/origins.h"
-#include "web/api/salvo_json.h"
 #include "web/http/error.h"
 #include "web/http/server.h"
 #include "web/regions/lists.h"
+#include "web/regions/records.h"
+#include "web/regions/relay.h"
+#include "web/regions/spanning.h"
 
 namespace fabric::regions {
 namespace {
 
+namespace json = boost::json;
 using api::BadRequest;
 using api::Call;
-using Answers = std::vector<http::Result>;  // by region
-using Build = std::function<web::Response()>;
-
-constexpr const char* kNameIt = "give its folder as --dir, or its name as Fabric-Region";
 
 BadRequest for_one_region() {
   return BadRequest(fmt::format("this can only be asked of one region: {}", kNameIt));
 }
 
-// As a replica answers a change for which it has no quorum, or whose fate it does not know.
-web::Response without_outcome(const boost::json::value& id, bool in_doubt, const std::string& reason) {
-  api::JsonText json;
-  json.open('{').key("id").text(id.is_string() ? std::string_view(id.get_string()) : "");
-  json.key("outcome").plain(in_doubt ? "unknown" : "rejected").key("reason").text(reason);
-  return json.raw(R"("frame":null,"time":null,"time_ns":null,"rejected":0,"routes":[])")
-      .close('}')
-      .finish(in_doubt ? 504 : 503);
-}
-
-// Without the headers that were about its connection.
-web::Response as_answered(web::Response response) {
-  std::erase_if(response.headers, [](const auto& header) {
-    return !header.first.starts_with("fabric-") && header.first != "cache-control" &&
-           header.first != "retry-after";
-  });
-  return response;
-}
-
-boost::json::object object_in(const web::Response& response) {
-  boost::json::error_code not_json;
-  const boost::json::value body = boost::json::parse(response.body, not_json);
-  return body.is_object() ? body.get_object() : boost::json::object();
-}
-
-boost::json::array routes_in(const web::Response& salvo) {
-  boost::json::object body = object_in(salvo);
-  return body["routes"].is_array() ? body["routes"].get_array() : boost::json::array();
-}
-
-web::Response with_routes(web::Response salvo, const boost::json::array& routes) {
-  boost::json::object body = object_in(salvo);
-  body["routes"] = routes;
-  body["rejected"] = std::ranges::count_if(routes, [](const boost::json::value& route) {
-    boost::json::error_code error;
-    const boost::json::value* state = route.find_pointer("/state", error);
-    return state != nullptr && *state == "rejected";
-  });
-  salvo.body = boost::json::serialize(body);
-  return salvo;
-}
-
 // Those of its routes, or its list of them. A body that cannot be read is left for its region to refuse.
-std::vector<std::string> destinations_in(const web::Request& request) {
-  boost::json::error_code error;
-  const boost::json::value body = boost::json::parse(api::without_byte_order_mark(request.body), error);
+std::vector<std::string> destinations_in(const json::object& body) {
   std::vector<std::string> names;
-  for (const auto& [list, place] : {std::pair("/routes", "/destination"), std::pair("/destinations", "")}) {
-    const boost::json::value* items = body.find_pointer(list, error);
+  for (const char* list : {"routes", "destinations", "current"}) {
+    const json::value* items = body.if_contains(list);
     if (items == nullptr || !items->is_array()) continue;
-    for (const boost::json::value& item : items->get_array()) {
-      if (const auto* name = item.find_pointer(place, error); name != nullptr && name->is_string())
-        names.emplace_back(name->get_string());
-    }
+    for (const json::value& item : items->get_array())
+      names.push_back(item.is_string() ? std::string(item.get_string()) : text_at(item, "destination"));
   }
   return names;
 }
 
+// A read by the same caller.
+web::Request read_of(const web::Request& request, std::string_view list, const std::string& name) {
+  web::Request read{"GET", fmt::format("/api/v1/{}/{}", list, boost::urls::encode(name, boost::urls::unreserved_chars))};
+  if (const auto from = request.headers.find("from"); from != request.headers.end()) read.headers.insert(*from);
+  read.peer = request.peer;
+  read.rank = request.rank;
+  read.user = request.user;
+  return read;
+}
+
+std::string home_in(const http::Result& answer) {
+  return answer.response && answer.response->status != 403 ? header_of(answer.response->headers, api::kHomeHeader) : "";
+}
+
+void or_refuse(const web::Reply& reply, const std::function<void()>& act) try {
+  act();
+} catch (const BadRequest& error) {
+  reply(web::Ready{http::error_response(error.status, error.what())});
+}
+
 class WholePlant : public std::enable_shared_from_this<WholePlant> {
  public:
-  WholePlant(const Plant& plant, Transport transport, web::Handler own)
-      : plant_(plant),
-        own_(std::move(own)),
-        directory_(plant),
-        envoy_(std::make_shared<Envoy>(plant.region, std::move(transport))) {}
-
-  RegionNumber number_of(const std::string& name) const {
-    if (name == kOwnRegion) return plant_.region->number;
-    const std::vector<RegionAddress>& all = plant_.region->all;
-    const auto found = std::ranges::find(all, name, &RegionAddress::name);
-    if (found == all.end()) throw BadRequest(unknown_name_message("region", name, {}), 404);
-    return found - all.begin();
-  }
-
-  bool is_own(RegionNumber region) const { return region == plant_.region->number; }
-
-  void answer_here(web::Request request, web::Reply reply) const {
-    own_(std::move(request), [reply = std::move(reply), name = plant_.region->name()](Build build) {
-      if (auto* ready = build.target<web::Ready>()) {
-        ready->response.headers[kRegionHeader] = name;
-        return reply(std::move(build));
-      }
-      reply([build = std::move(build), name] {
-        web::Response response = build();
-        response.headers[kRegionHeader] = name;
-        return response;
-      });
-    });
-  }
-
-  void pass_to(RegionNumber region, web::Request request, web::Reply reply) {
-    if (is_own(region)) return answer_here(std::move(request), std::move(reply));
-    boost::json::error_code not_json;
-    const boost::json::value body = boost::json::parse(request.body, not_json);
-    const boost::json::value* given = body.is_object() ? body.get_object().if_contains("id") : nullptr;
-    const boost::json::value id = given != nullptr ? *given : nullptr;
-    const bool reads = request.method == "GET";
-    const bool repeatable = reads || id.is_string() || request.method == "DELETE";
-    envoy_->send(
-        region, std::move(request), repeatable,
-        [self = shared_from_this(), region, id, reads, reply = std::move(reply)](http::Result result) {
-          // One replica's refusal says nothing of what another, which fell silent, may have done.
-          if (result.response && !(result.sent && result.response->status == 503))
-            return reply(web::Ready{as_answered(*std::move(result.response))});
-          const std::string cause = out_of_reach(self->plant_, region, result);
-          reply(
-              web::Ready{reads ? http::error_response(503, cause) : without_outcome(id, result.sent, cause)});
-        });
-  }
+  WholePlant(const api::Front& front, ProcessId self, Transport transport, web::Handler own)
+      : relay(front.names->plant(), std::make_shared<Envoy>(front.names->plant().region, std::move(transport)),
+              std::move(own)),
+        registry_(front.registry),
+        spanning_(std::make_shared<Spanning>(front, self, relay.envoy, directory_)) {}
 
   // A take belongs to its destination's region.
   void take(const Call& call, web::Reply reply) {
-    std::set<RegionNumber> regions;
-    for (const std::string& name : destinations_in(call.request)) {
-      if (const auto region = directory_.region_of(name)) regions.insert(*region);
+    const std::set<RegionNumber> regions = regions_of(object_in(call.request.body));
+    if (regions.size() > 1) return spanning_->take(call, responding(std::move(reply)));
+    relay.pass_to(regions.empty() ? plant_.region->number : *regions.begin(), call.request, std::move(reply));
+  }
+
+  // Each region judges its own destinations. None needs the others' word, since nothing has to cut together.
+  void edit(const Call& given, web::Reply reply) {
+    const std::set<RegionNumber> regions = regions_of(object_in(given.request.body));
+    if (regions.size() <= 1) return take(given, std::move(reply));
+    web::Request request = with_id(given).request;
+    json::object body = object_in(request.body);
+    const json::array names = array_at(body, "destinations");
+    const Note note = gather(plant_.region->all.size(), [&plant = plant_, id = text_at(body, "id"), reply](const Answers& answers) {
+      reply(web::Ready{join_edits(plant, id, answers)});
+    });
+    std::map<RegionNumber, json::array> parts;
+    for (const json::value& name : names) {
+      const auto region = name.is_string() ? directory_.region_of(std::string(name.get_string())) : std::nullopt;
+      parts[region.value_or(*regions.begin())].push_back(name);
     }
-    if (regions.size() > 1) {
-      throw BadRequest(fmt::format(
-          R"(it has destinations in "{}" and "{}", and a salvo cannot yet span regions: send each region its own, )"
-          "for one `frame`",
-          plant_.region->all[*regions.begin()].name, plant_.region->all[*regions.rbegin()].name));
+    for (RegionNumber region = 0; region < plant_.region->all.size(); ++region) {
+      body["destinations"] = parts[region];
+      request.body = json::serialize(body);
+      parts[region].empty() ? note(region, {}) : relay.ask(region, request, std::bind_front(note, region));
     }
-    pass_to(regions.empty() ? plant_.region->number : *regions.begin(), call.request, std::move(reply));
   }
 
   // This region would call another's destination unknown, and suggest one of its own in its place.
   void only_here(const Call& call, web::Reply reply) {
-    std::vector<std::string> names = destinations_in(call.request);
+    std::vector<std::string> names;
+    if (!call.request.headers.contains(api::kCheckedHeader)) names = destinations_in(object_in(call.request.body));
     if (const auto asked = call.find("destination")) names.push_back(*asked);
     for (const std::string& name : names) {
-      if (const auto region = directory_.region_of(name); region && !is_own(*region)) {
-        throw BadRequest(fmt::format(R"("{}" is in the region "{}": {})", name,
-                                     plant_.region->all[*region].name, kNameIt));
-      }
+      if (const auto region = directory_.region_of(name); region && !relay.is_own(*region))
+        throw BadRequest(fmt::format(R"("{}" is in the region "{}": {})", name, relay.name_of(*region), kNameIt));
     }
-    answer_here(call.request, std::move(reply));
+    relay.answer_here(call.request, std::move(reply));
   }
 
   void by_destination(const Call& call, web::Reply reply) {
-    pass_to(directory_.region_of(call.arguments.at("name")).value_or(plant_.region->number), call.request,
-            std::move(reply));
+    relay.pass_to(directory_.region_of(call.arguments.at("name")).value_or(plant_.region->number), call.request,
+                  std::move(reply));
+  }
+
+  // One that this region neither has nor imports could be any other's.
+  void by_source(const Call& call, const web::Reply& reply) {
+    if (const auto known = plant_.source_ids.find(call.arguments.at("name")); known != plant_.source_ids.end())
+      return relay.pass_to(plant_.processes[plant_.sources[known->second].node].region, call.request, reply);
+    web::Request read = read_of(call.request, "sources", call.arguments.at("name"));
+    read.target += "/audio-delay";
+    locate(read, reply, [self = shared_from_this(), call, reply](RegionNumber region, const json::object&) {
+      self->relay.pass_to(region, call.request, reply);
+    });
   }
 
   // Nothing in it says which region it is for, so a resend through another would meet another log.
-  void needs_region(const Call& call, web::Reply reply) const {
+  void needs_region(const Call& call, web::Reply reply) {
     if (plant_.region->all.size() > 1) throw for_one_region();
-    answer_here(call.request, std::move(reply));
+    relay.answer_here(call.request, std::move(reply));
   }
 
   // Any region may have a salvo with this id, since none asks another before it accepts one. All are asked at
   // once, so that none delays another's cancel. Only the answer waits.
-  void by_salvo(const Call& call, const web::Reply& reply) { to_all(call, reply, &WholePlant::join_salvos); }
+  void by_salvo(const Call& call, const web::Reply& reply) {
+    if (call.request.method == "GET") return seek(call, std::nullopt, reply);
+    spanning_->with_time([self = shared_from_this(), stamped = call, reply](PlantTime now) mutable {
+      stamped.request.headers[api::kCancelledHeader] = std::to_string(epoch_ns(now));
+      self->seek(stamped, now, reply);
+    });
+  }
 
-  // Whatever region it names, or a revoked token would still be good in the others.
-  void change_user(const Call& call, const web::Reply& reply) {
-    to_all(call, reply, &WholePlant::join_changes);
+  // One that names its salvo goes to wherever that is.
+  void undo(const Call& call, const web::Reply& reply) {
+    const std::string salvo = text_at(object_in(call.request.body), "salvo");
+    if (salvo.empty() || plant_.region->all.size() == 1) return needs_region(call, reply);
+    locate(read_of(call.request, "salvos", salvo), reply,
+           [self = shared_from_this(), call, reply](RegionNumber region, const json::object& found) {
+             if (found.contains("home")) return self->spanning_->undo(call, found, responding(reply));
+             self->relay.pass_to(region, call.request, reply);
+           });
+  }
+
+  // With no quorum, the region's own answer says so.
+  void undo_here(const Call& call, const web::Reply& reply) {
+    const std::string salvo = text_at(object_in(call.request.body), "salvo");
+    if (salvo.empty()) return only_here(call, reply);
+    spanning_->if_part(salvo, [self = shared_from_this(), call, reply](const json::object& found) {
+      or_refuse(reply, [&] {
+        found.empty() ? self->only_here(call, reply) : self->spanning_->undo(call, found, responding(reply));
+      });
+    });
+  }
+
+  // It is kept by the first region that has one of its destinations.
+  void save(const Call& call, const web::Reply& reply) {
+    const std::set<RegionNumber> regions = regions_of(object_in(call.request.body));
+    if (regions.empty() && header_of(call.request.headers, kRegionHeader) == kEveryRegion) throw for_one_region();
+    save_in(regions.empty() ? plant_.region->number : *regions.begin(), regions, call, reply);
+  }
+
+  void save_here(const Call& call, const web::Reply& reply) {
+    const std::set<RegionNumber> regions = regions_of(object_in(call.request.body));
+    if (regions.size() <= 1 || !regions.contains(plant_.region->number) ||
+        call.request.headers.contains(api::kCheckedHeader))
+      return only_here(call, reply);
+    save_in(plant_.region->number, regions, call, reply);
+  }
+
+  // A fire within the region asks no quorum first. One across regions must have the latest routes before it
+  // asks them all.
+  void fire_here(const Call& call, const web::Reply& reply) {
+    const auto library = registry_.library();
+    const pb::Saved* saved = library->find(call.arguments.at("name"));
+    if (saved == nullptr || regions_of(object_in("{\"routes\":" + saved->routes() + "}")).size() <= 1)
+      return relay.answer_here(call.request, reply);
+    relay.ask(plant_.region->number, read_of(call.request, "saved", saved->name()),
+              [self = shared_from_this(), call, reply](const http::Result& result) {
+                const web::Response& latest = *result.response;
+                const json::object body = object_in(latest.body);
+                if (header_of(latest.headers, "fabric-confirmed") == "false")
+                  return reply(web::Ready{without_outcome(text_at(object_in(call.request.body), "id"), false, "this replica has no quorum")});
+                if (self->regions_of(body).size() <= 1) return self->relay.answer_here(call.request, reply);
+                or_refuse(reply, [&] { self->spanning_->fire(call, body, responding(reply)); });
+              });
+  }
+
+  void as_run(const Call& call, const web::Reply& reply) {
+    const auto destination = call.find("destination");
+    if (!destination) return joined<join_as_run>(call, reply);
+    relay.pass_to(directory_.region_of(*destination).value_or(plant_.region->number), call.request, reply);
+  }
+
+  template <Join join>
+  void joined(const Call& call, const web::Reply& reply) {
+    relay.ask_all(call.request, gather(plant_.region->all.size(), [&plant = plant_, call, reply](Answers answers) {
+      web::Response own = answers[plant.region->number].response.value_or(web::Response{});
+      if (own.again || own.status == 400) return reply(web::Ready{std::move(own)});
+      reply([&plant, call, answers = std::move(answers)] { return join(plant, call, answers); });
+    }));
   }
 
   template <Listed listed>
   void list(const Call& call, const web::Reply& reply) {
-    const Transport::Done note =
-        ask_all(call.request, [self = shared_from_this(), call, reply](Answers answers) {
-          // Last, so that its rows are not aged by the wait.
-          self->own_(call.request, [self, call, reply, answers = std::move(answers)](const Build& build) {
-            reply([self, call, answers, build] {
-              return join_lists(self->plant_, listed, call, build(), answers);
-            });
-          });
-        });
-    note({});
+    const Note note = gather(plant_.region->all.size(), [self = shared_from_this(), call, reply](Answers answers) {
+      // Last, so that its rows are not aged by the wait.
+      self->relay.answer_here(call.request, [self, call, reply, answers = std::move(answers)](const auto& build) {
+        reply([self, call, answers, build] { return self->stale_.join(listed, call, build(), answers); });
+      });
+    });
+    for (RegionNumber region = 0; region < plant_.region->all.size(); ++region)
+      relay.is_own(region) ? note(region, {}) : relay.ask(region, call.request, std::bind_front(note, region));
   }
 
- private:
-  using Join = web::Response (WholePlant::*)(const Call&, const Answers&) const;
+  void between_regions(const Call& call, const web::Reply& reply) { spanning_->serve(call, responding(reply)); }
 
-  void to_all(const Call& call, const web::Reply& reply, Join join) {
-    const Transport::Done note =
-        ask_all(call.request, [self = shared_from_this(), call, reply, join](const Answers& answers) {
-          web::Response own = answers[self->plant_.region->number].response.value_or(web::Response{});
-          const bool is_unread = own.again || own.status == 400;
-          reply(web::Ready{is_unread ? std::move(own) : (*self.*join)(call, answers)});
-        });
-    answer_here(call.request, [envoy = envoy_, note](const Build& build) {
-      envoy->post([note, build] { note({build()}); });
+  const Relay relay;
+
+ private:
+  std::set<RegionNumber> regions_of(const json::object& body) {
+    std::set<RegionNumber> regions;
+    for (const std::string& name : destinations_in(body)) {
+      if (const auto region = directory_.region_of(name)) regions.insert(*region);
+    }
+    return regions;
+  }
+
+  // Once any region says that the salvo has a home, that answers for it, and no other region is waited for.
+  void seek(const Call& call, std::optional<PlantTime> cancelled, const web::Reply& reply) {
+    struct Search {
+      std::mutex mutex;
+      bool has_home = false;
+      std::optional<std::string> silent_home;  // why
+      std::optional<Answers> answers;
+    };
+    const auto search = std::make_shared<Search>();
+    const auto conclude = [&plant = plant_, call, reply, search](const std::function<void()>& change) {
+      std::unique_lock lock(search->mutex);
+      change();
+      if (!search->answers || (search->has_home && !search->silent_home)) return;
+      lock.unlock();
+      web::Response own = (*search->answers)[plant.region->number].response.value_or(web::Response{});
+      if (search->silent_home) {
+        const std::string doubt = fmt::format("{}, and it is the salvo's home. To ask one region about its part, {}", *search->silent_home, kNameIt);
+        const json::array known = array_at(object_in(join_salvos(plant, call, *search->answers).body), "routes");
+        return reply(web::Ready{with_routes(without_outcome(call.arguments.at("id"), true, doubt), known)});
+      }
+      reply(web::Ready{own.again || own.status == 400 ? std::move(own) : join_salvos(plant, call, *search->answers)});
+    };
+    const Note note = gather(plant_.region->all.size(), [=, self = shared_from_this()](Answers answers) {
+      conclude([&] { search->answers = std::move(answers); });
+    });
+    relay.ask_all(call.request, [=, self = shared_from_this()](RegionNumber region, http::Result result) {
+      std::unique_lock lock(search->mutex);
+      const std::string home = home_in(result);
+      const bool is_first = !home.empty() && !std::exchange(search->has_home, true);
+      lock.unlock();
+      note(region, std::move(result));
+      if (!is_first) return;
+      self->spanning_->ask_home(home, call, cancelled, [=](http::Result whole) {
+        if (whole.response && object_in(whole.response->body).contains("home"))
+          return reply(web::Ready{as_answered(*std::move(whole.response))});
+        conclude([&] { search->silent_home = out_of_reach(home, whole); });
+      });
     });
   }
 
-  // It is done only if it is done in every region. One that lacks the user has none to revoke.
-  web::Response join_changes(const Call& call, const Answers& answers) const {
-    const web::Response* done = nullptr;
-    std::vector<std::string> failures;
-    for (RegionNumber region = 0; region < answers.size(); ++region) {
-      const std::optional<web::Response>& answer = answers[region].response;
-      if (answer && answer->status < 300) {
-        done = &*answer;
-      } else if (!answer || call.request.method != "DELETE" ||
-                 answer->body.find("there is no user") == std::string::npos) {
-        failures.push_back(out_of_reach(plant_, region, answers[region]));
+  // Calls `use` with the one region that has what `read` asks for, or says why it cannot.
+  void locate(const web::Request& read, const web::Reply& reply,
+              std::function<void(RegionNumber, const json::object&)> use) {
+    const auto done = [self = shared_from_this(), reply, use = std::move(use)](const Answers& answers) {
+      const auto part = std::ranges::find_if(answers, [](const auto& each) { return !home_in(each).empty(); });
+      web::Response found = part != answers.end() ? *part->response : join_one(self->plant_, {}, answers);
+      if (found.status != 200) return reply(web::Ready{std::move(found)});
+      if (const std::string unreached = header_of(found.headers, kUnreachedHeader); !unreached.empty()) {
+        return reply(web::Ready{http::error_response(
+            503, fmt::format("a region that cannot be reached may have one too ({}): {}", unreached, kNameIt))});
       }
-    }
-    const web::Response own = answers[plant_.region->number].response.value_or(web::Response{});
-    if (failures.empty()) return done != nullptr ? as_answered(*done) : own;
-    const auto is_alike = [&](const http::Result& each) {
-      return each.response && each.response->status == own.status;
+      or_refuse(reply, [&] { use(self->relay.number_of(header_of(found.headers, kRegionHeader)), object_in(found.body)); });
     };
-    if (std::ranges::all_of(answers, is_alike)) return own;
-    return http::error_response(504,
-                                fmt::format("it is not known to be done in every region, so repeat it: {}",
-                                            fmt::join(failures, "; ")));
+    relay.ask_all(read, gather(plant_.region->all.size(), done, [](const auto& each) { return !home_in(each).empty(); }));
   }
 
-  web::Response join_salvos(const Call& call, const Answers& answers) const {
-    std::vector<std::string> holders;
-    std::string doubt;
-    boost::json::array routes;
-    const web::Response* worst = nullptr;  // of the holders' answers
-    for (RegionNumber region = 0; region < answers.size(); ++region) {
-      const std::optional<web::Response>& answer = answers[region].response;
-      if (answer && answer->status == 404) continue;
-      const boost::json::array own = answer ? routes_in(*answer) : boost::json::array();
-      // A region that does not know the user has no salvo of theirs.
-      if (answer && answer->status == 403 && !is_own(region) && !object_in(*answer).contains("id")) continue;
-      if (!answer || (answer->status >= 500 && own.empty())) {
-        doubt = out_of_reach(plant_, region, answers[region]);
-        continue;
-      }
-      holders.push_back(plant_.region->all[region].name);
-      routes.insert(routes.end(), own.begin(), own.end());
-      if (worst == nullptr || answer->status > worst->status) worst = &*answer;
-    }
-    if (holders.size() > 1 && call.request.method == "GET") {
-      return http::error_response(
-          409, fmt::format(R"("{}" and "{}" each have a salvo with this id. Choose one: {})", holders[0],
-                           holders[1], kNameIt));
-    }
-    if (!doubt.empty()) {
-      doubt += ". It may have a salvo with this id";
-      if (worst != nullptr)
-        doubt += fmt::format(R"(. To ask only "{}", which has one, {})", holders[0], kNameIt);
-      return with_routes(without_outcome(boost::json::string(call.arguments.at("id")), true, doubt), routes);
-    }
-    if (worst == nullptr) return answers[plant_.region->number].response.value_or(web::Response{});
-    return as_answered(holders.size() == 1 ? *worst : with_routes(*worst, routes));
+  void save_in(RegionNumber keeper, const std::set<RegionNumber>& regions, const Call& call, const web::Reply& reply) {
+    if (regions.size() <= 1) return relay.pass_to(keeper, call.request, reply);
+    if (!object_in(call.request.body).contains("routes"))
+      throw BadRequest(R"(a salvo across regions is saved by its "routes", and not as "current")");
+    spanning_->check(call, [self = shared_from_this(), keeper, request = call.request, reply](web::Response refusal) mutable {
+      if (refusal.status != 200) return reply(web::Ready{std::move(refusal)});
+      request.headers[api::kCheckedHeader] = "true";
+      self->relay.pass_to(keeper, std::move(request), reply);
+    });
   }
 
-  // Calls `done` once all have answered, or been given up. The caller gives this region's answer to what is
-  // returned.
-  Transport::Done ask_all(const web::Request& request, std::function<void(Answers)> done) {
-    struct Round {
-      std::mutex mutex;
-      Answers answers;
-      std::size_t awaited = 0;
-      std::function<void(Answers)> done;
-    };
-    const std::size_t count = plant_.region->all.size();
-    const auto round = std::make_shared<Round>();
-    round->answers.resize(count);
-    round->awaited = count;
-    round->done = std::move(done);
-    const auto note = [round](RegionNumber region, http::Result result) {
-      std::unique_lock lock(round->mutex);
-      round->answers[region] = std::move(result);
-      if (--round->awaited > 0) return;
-      lock.unlock();
-      round->done(std::move(round->answers));
-    };
-    for (RegionNumber region = 0; region < count; ++region) {
-      if (!is_own(region)) envoy_->send(region, request, true, std::bind_front(note, region));
-    }
-    return std::bind_front(note, plant_.region->number);
-  }
-
-  const Plant& plant_;
-  web::Handler own_;
-  Directory directory_;
-  std::shared_ptr<Envoy> envoy_;
+  const Plant& plant_ = relay.plant;
+  Registry& registry_;
+  Directory directory_{plant_};
+  StaleRows stale_{plant_};
+  std::shared_ptr<Spanning> spanning_;
 };
 
-api::Router routes_of(const std::shared_ptr<WholePlant>& front) {
-  api::Router router;
-  const auto add = [&](const char* method, const char* path, auto action) {
-    router.add({method, path, {"*"}}, std::bind_front(action, front));
+struct Routers {
+  api::Router whole;   // for a request that names no region
+  api::Router named;   // for one that names this region
+  api::Router common;  // whichever it names
+};
+
+Routers routes_of(const std::shared_ptr<WholePlant>& front) {
+  Routers routes;
+  const auto add = [&](api::Router& router, const char* method, std::initializer_list<const char*> paths, auto action) {
+    for (const char* path : paths) router.add({method, path, {"*"}}, std::bind_front(action, front));
   };
-  add("POST", "/api/v1/salvos", &WholePlant::take);
-  add("GET", "/api/v1/salvos/{id}", &WholePlant::by_salvo);
-  add("DELETE", "/api/v1/salvos/{id}", &WholePlant::by_salvo);
-  add("POST", http::kLargeSalvosPath, &WholePlant::take);
-  add("GET", "/api/v1/destinations", &WholePlant::list<Listed::destinations>);
-  add("GET", "/api/v1/destinations/{name}", &WholePlant::by_destination);
-  add("GET", "/api/v1/destinations/{name}/why", &WholePlant::by_destination);
-  add("GET", "/api/v1/destinations/{name}/sdp", &WholePlant::by_destination);
-  add("GET", "/api/v1/destinations/{name}/sdp/{level}", &WholePlant::by_destination);
-  add("GET", "/api/v1/sources", &WholePlant::list<Listed::sources>);
-  add("GET", "/api/v1/nodes", &WholePlant::list<Listed::nodes>);
-  return router;
-}
+  using Of = WholePlant;
+  api::Router& whole = routes.whole;
+  add(whole, "POST", {"/api/v1/salvos", http::kLargeSalvosPath}, &Of::take);
+  add(whole, "POST", {"/api/v1/locks", "/api/v1/unlock", "/api/v1/acknowledge"}, &Of::edit);
+  add(whole, "POST", {"/api/v1/undo"}, &Of::undo);
+  for (const char* method : {"GET", "DELETE"}) add(whole, method, {"/api/v1/salvos/{id}"}, &Of::by_salvo);
+  for (const char* method : {"GET", "PUT"}) add(whole, method, {"/api/v1/sources/{name}/audio-delay"}, &Of::by_source);
+  add(whole, "GET", {"/api/v1/destinations"}, &Of::list<Listed::destinations>);
+  add(whole, "GET", {"/api/v1/sources"}, &Of::list<Listed::sources>);
+  add(whole, "GET", {"/api/v1/nodes"}, &Of::list<Listed::nodes>);
+  add(whole, "GET",
+      {"/api/v1/destinations/{name}", "/api/v1/destinations/{name}/why", "/api/v1/destinations/{name}/sdp",
+       "/api/v1/destinations/{name}/sdp/{level}"},
+      &Of::by_destination);
+  add(whole, "GET", {"/api/v1/locks", "/api/v1/overrides", "/api/v1/links", "/api/v1/saved"}, &Of::joined<join_rows>);
+  add(whole, "GET", {"/api/v1/history"}, &Of::joined<join_history>);
+  add(whole, "GET", {"/api/v1/history/{id}", "/api/v1/saved/{name}"}, &Of::joined<join_one>);
+  add(whole, "GET", {"/api/v1/as-run"}, &Of::as_run);
+  add(whole, "PUT", {"/api/v1/saved/{name}"}, &Of::save);
+  add(whole, "POST", {"/api/v1/saved/{name}/fire"}, &Of::needs_region);
+  add(whole, "DELETE", {"/api/v1/saved/{name}"}, &Of::needs_region);
 
-api::Router routes_that_name_no_region(const std::shared_ptr<WholePlant>& front) {
-  api::Router router;
-  const api::Action action = std::bind_front(&WholePlant::needs_region, front);
-  router.add({"POST", "/api/v1/undo", {"*"}}, action);
-  router.add({"POST", "/api/v1/saved/{name}/fire", {"*"}}, action);
-  router.add({"DELETE", "/api/v1/saved/{name}", {"*"}}, action);
-  return router;
-}
+  api::Router& named = routes.named;
+  add(named, "POST", {"/api/v1/salvos", http::kLargeSalvosPath, "/api/v1/locks", "/api/v1/unlock", "/api/v1/acknowledge"},
+      &Of::only_here);
+  add(named, "GET", {"/api/v1/as-run", "/api/v1/destinations/{destination}", "/api/v1/destinations/{destination}/why"},
+      &Of::only_here);
+  add(named, "POST", {"/api/v1/undo"}, &Of::undo_here);
+  add(named, "PUT", {"/api/v1/saved/{name}"}, &Of::save_here);
+  add(named, "POST", {"/api/v1/saved/{name}/fire"}, &Of::fire_here);
+  add(named, "POST", {kSpanPath}, &Of::between_regions);
 
-api::Router routes_for_every_region(const std::shared_ptr<WholePlant>& front) {
-  api::Router router;
+  // Or a revoked token would still be good in the other regions.
   for (const char* method : {"PUT", "DELETE"})
-    router.add({method, "/api/v1/admin/users/{name}", {"*"}},
-               std::bind_front(&WholePlant::change_user, front));
-  return router;
-}
-
-api::Router routes_for_one_region(const std::shared_ptr<WholePlant>& front) {
-  api::Router router;
-  const api::Action action = std::bind_front(&WholePlant::only_here, front);
-  for (const char* path : {"/api/v1/salvos", http::kLargeSalvosPath, "/api/v1/locks", "/api/v1/unlock",
-                           "/api/v1/acknowledge", "/api/v1/undo"})
-    router.add({"POST", path, {"*"}}, action);
-  router.add({"PUT", "/api/v1/saved/{name}", {"*"}}, action);
-  for (const char* path :
-       {"/api/v1/as-run", "/api/v1/destinations/{destination}", "/api/v1/destinations/{destination}/why"})
-    router.add({"GET", path, {"*"}}, action);
-  return router;
+    add(routes.common, method, {"/api/v1/admin/users/{name}"}, &Of::joined<join_changes>);
+  return routes;
 }
 
 }  // namespace
 
-web::Handler for_whole_plant(const Plant& plant, Transport transport, web::Handler own) {
-  const auto front = std::make_shared<WholePlant>(plant, std::move(transport), std::move(own));
-  const auto handle = [front, router = routes_of(front), local = routes_for_one_region(front),
-                       common = routes_for_every_region(front), unplaced = routes_that_name_no_region(front)](
-                          web::Request request, const web::Reply& reply) {
-    const auto header = request.headers.find(kRegionHeader);
-    const std::string region = header == request.headers.end() ? "" : header->second;
-    try {
+web::Handler for_whole_plant(const api::Front& own_front, ProcessId self, Transport transport, web::Handler own) {
+  const auto front = std::make_shared<WholePlant>(own_front, self, std::move(transport), std::move(own));
+  const auto handle = [front, routes = routes_of(front)](web::Request request, const web::Reply& reply) {
+    or_refuse(reply, [&] {
+      const std::string region = header_of(request.headers, kRegionHeader);
       api::who_asks(request);  // so that a bad name is refused here, and not once it is to be passed on
-      if (!request.headers.contains(kPassedOnHeader) && common.takes(request))
-        return common(std::move(request), reply);
-      if (!region.empty() && region != kEveryRegion) {
-        const RegionNumber named = front->number_of(region);
-        if (front->is_own(named) && local.takes(request)) return local(std::move(request), reply);
-        return front->pass_to(named, std::move(request), reply);
+      if (!request.headers.contains(kPassedOnHeader)) {
+        request.headers.erase(api::kCheckedHeader);
+        request.headers.erase(api::kCancelledHeader);
+        if (routes.common.takes(request)) return routes.common(std::move(request), reply);
       }
-      if (router.takes(request)) return router(std::move(request), reply);
-      if (unplaced.takes(request)) return unplaced(std::move(request), reply);
-      if (region.empty() && local.takes(request)) return local(std::move(request), reply);
+      if (!region.empty() && region != kEveryRegion) {
+        const RegionNumber named = front->relay.number_of(region);
+        if (front->relay.is_own(named) && routes.named.takes(request)) return routes.named(std::move(request), reply);
+        return front->relay.pass_to(named, std::move(request), reply);
+      }
+      if (routes.whole.takes(request)) return routes.whole(std::move(request), reply);
       // Its name, rate and time are every region's.
-      if (region.empty() || request.target == "/api/v1/plant")
-        return front->answer_here(std::move(request), reply);
-      throw for_one_region();
-    } catch (const BadRequest& error) {
-      reply(web::Ready{http::error_response(error.status, error.what())});
-    }
+      if (!region.empty() && request.target != "/api/v1/plant") throw for_one_region();
+      front->relay.answer_here(std::move(request), reply);
+    });
   };
-  return api::guard_origins(handle, plant);
+  return api::guard_origins(handle, front->relay.plant);
 }
 
 }  // namespace fabric::regions
