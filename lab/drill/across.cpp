@@ -6,6 +6,7 @@
 
 #include "host/faults/json_fields.h"
 #include "lab/judge/ledger.h"
+#include "lab/workload/popularity.h"
 #include "lab/workload/reach.h"
 #include "web/regions/envoy.h"
 

@@ -39,7 +39,7 @@ class AcrossCheck {
       std::vector<double>& times = times_[key];
       std::ranges::sort(times);
       const auto at = [&](double share) { return times.empty() ? 0 : times[static_cast<std::size_t>(std::ceil(share * static_cast<double>(times.size()))) - 1]; };
-      all[key] = {{"count", times.size()}, {"p50", at(0.5)}, {"p99", at(0.99)}, {"max", at(1)}};
+      all[key] = {{"count", times.size()}, {"p50", std::llround(at(0.5))}, {"p99", std::llround(at(0.99))}, {"max", std::llround(at(1))}};
     }
     all["violations"] = violations_;
     return all;
@@ -176,7 +176,7 @@ class AcrossCheck {
     if (salvo.notice || salvo.cancel_after || fates.on_time == 0) return;
     const bool fetches = std::ranges::any_of(salvo.routes, [&](const auto& route) { return is_far(route); });
     times_[is_calm ? fmt::format("{}{}", salvo.requires_all ? "all" : "any", fetches ? "_far" : "") : "troubled"]
-        .push_back(to_seconds(fates.last - record_.begin - salvo.at) * 1e3);
+        .push_back(std::ceil(to_seconds(fates.last - record_.begin - salvo.at) * 1e3));
   }
 
   std::span<const Plant> regions_;

@@ -135,7 +135,7 @@ TEST_F(Across, APartitionAtEachStepEndsWithAllOrNothing) {
   play();
   std::set<std::string> seen;
   int camera = 1;
-  for (Nanos after = 0ms; after < 200ms; after += 25ms) {
+  for (Nanos after = 0ms; after < 400ms; after += 50ms) {
     const std::string id = std::to_string(after.count());
     const web::Request request = salvo(id, camera % 6 + 1, kAll);
     worlds_[0].at(worlds_[0].now() + after, [&] { cut_off(2, 2500ms); });

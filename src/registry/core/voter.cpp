@@ -57,7 +57,8 @@ std::optional<Wait> Voter::hold(const ForwardedRequest& ask, Nanos waited) {
   const SalvoKey key = digest(ask.request->id);
   const auto known = holds_.find(key);
   if (known != holds_.end() && known->second.request->fingerprint == ask.request->fingerprint &&
-      known->second.request->span->asked() >= ask.request->span->asked()) {
+      (known->second.request->span->asked() >= ask.request->span->asked() ||
+       context_.steady() - known->second.began < timing::kVoteWait)) {
     known->second.owes_vote = true;
     vote_if_due(known->second);
     return std::nullopt;
@@ -108,14 +109,15 @@ void Voter::hint(Hold& hold) {
   hold.next_hint = context_.steady() + kHintAgain;
 }
 
-// An earlier take for one of its destinations has no frame yet, and this one must not go before it. Every
-// region orders two salvos across regions alike, so neither waits for the other in different places.
+// An earlier take for one of its destinations has no frame yet, and this one must not go before it. Of salvos
+// across regions, only those that one replica took have an order, so two never wait for each other.
 bool Voter::follows_another(const Hold& hold) const {
   const pb::Span& span = *hold.plan.result.span;
   if (!span.at_once() || context_.steady() - hold.began > kLongestWaitForAnother) return false;
   const auto is_earlier = [&](const auto& each) {
     const Promise& other = each.second;
-    return each.first != digest(hold.request->id) && other.at_once && !other.is_logged && other.asked < decode_time(span.asked()) &&
+    return each.first != digest(hold.request->id) && other.at_once && !other.is_logged && other.via == span.via() && other.asked < decode_time(span.asked()) &&
+ context_.time() - other.since < kLongestWaitForAnother &&
            names_any(*hold.request, other.destinations);
   };
   return std::ranges::any_of(promises_, is_earlier) ||
@@ -270,7 +272,7 @@ std::optional<Wait> Voter::propose_part(ForwardedRequest forwarded) {
 void Voter::promise(const SalvoResult& part, bool is_logged) {
   const pb::Span& span = *part.span;
   const Promise& made = promises_[digest(part.id)] = {
-      accepted_in(part), decode_time(span.asked()), decode_time(span.since()),        span.at_once(),
+      accepted_in(part), decode_time(span.asked()), decode_time(span.since()), span.via(), span.at_once(),
       part.require_all,  is_logged,                 is_logged ? part.time : decode_time(span.since()) + kHoldFor};
   // Takes that are asked for from now on go after it.
   if (is_logged && span.at_once()) frames_.note_picked(made.destinations, part.time);

@@ -39,6 +39,7 @@ class Voter {
     std::vector<DestinationId> destinations;  // sorted
     PlantTime asked;
     PlantTime since;
+    std::uint32_t via = 0;
     bool at_once = false;
     bool require_all = false;
     bool is_logged = false;

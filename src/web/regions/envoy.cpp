@@ -13,6 +13,7 @@ constexpr std::chrono::milliseconds kChangeSilence{3'500};  // a cancel may wait
 constexpr Nanos kBriefSilence = 350ms;  // one that is further off is found again by the full wait
 
 bool is_final(const web::Response& response) {
+  if (response.headers.contains(api::kHomeHeader)) return true;  // any doubt in it is about a third party
   const auto confirmed = response.headers.find("fabric-confirmed");
   return response.status < 500 && (confirmed == response.headers.end() || confirmed->second == "true");
 }

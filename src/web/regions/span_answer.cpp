@@ -32,7 +32,7 @@ class Routes {
     api::JsonText text;
     web::Response response = api::write_heading(text.open('{'), heading, plant).close('}').finish(status);
     response.headers["fabric-time-zone"] = plant.time_zone.name();
-    response.headers[kRegionHeader] = heading.span->home();
+    response.headers[api::kHomeHeader] = response.headers[kRegionHeader] = heading.span->home();
     json::array routes;
     for (const auto& [place, route] : by_place_) routes.push_back(route);
     return with_routes(std::move(response), routes);

@@ -19,6 +19,8 @@ namespace json = boost::json;
 constexpr std::size_t kMostSpanningRoutes = 10'000;
 constexpr std::size_t kMostSpanningBytes = 1U << 20U;
 
+constexpr Nanos kAskOthers = 400ms;  // longer than a home on another continent takes to answer
+
 }  // namespace
 
 api::Call with_id(api::Call call) {
@@ -33,7 +35,8 @@ api::Call with_id(api::Call call) {
 Spanning::Spanning(const api::Front& front, ProcessId self, std::shared_ptr<Envoy> envoy, Directory& directory)
     : member_(std::make_shared<Member>(front, std::move(envoy))),
       home_(std::make_shared<Home>(member_)),
-      directory_(directory) {
+      directory_(directory),
+      number_(process_number(member_->plant(), self)) {
   const std::vector<ProcessId>& replicas = member_->plant().replicas;
   const auto courier = std::make_shared<Courier>(member_, std::ranges::find(replicas, self) - replicas.begin());
   front.io.post([&registry = front.registry, courier](LocalTime) {
@@ -147,6 +150,7 @@ void Spanning::begin(pb::Span span, const SalvoRequest& whole, const Respond& re
   span.set_step(pb::Span::DECIDE);
   span.set_home(span.parts(0).region());
   for (const pb::Span::Part& part : span.parts()) span.add_regions(part.region());
+  span.set_via(number_);
   span.set_id(whole.id);
   span.set_who(whole.who);
   span.set_token_hash(whole.caller.token_hash);
@@ -188,8 +192,31 @@ void Spanning::ask_home(const std::string& home, const api::Call& call, std::opt
 void Spanning::send_home(const pb::Span& message, const Transport::Done& done) {
   const RegionNumber home = member_->number_of(message.home());
   if (home == member_->plant().region->all.size()) return done({.error = "it has left the plant"});
-  if (home != member_->plant().region->number) return member_->envoy->send(home, as_request(message), true, done);
-  home_->serve(message, [done](web::Response response) { done({std::move(response)}); });
+  if (home == member_->plant().region->number)
+    return home_->serve(message, [done](web::Response response) { done({std::move(response)}); });
+  // The replica that is asked may be frozen, so after a while they all are.
+  struct Sendings {
+    std::atomic<bool> is_repeated = false;
+    std::atomic<bool> is_over = false;
+  };
+  const auto sendings = std::make_shared<Sendings>();
+  const web::Request request = as_request(message);
+  member_->envoy->send(home, request, true, [sendings, done](http::Result result) {
+    if (sendings->is_over.exchange(true)) return;
+    result.sent = result.sent || sendings->is_repeated;
+    done(std::move(result));
+  });
+  const auto repeat = [envoy = member_->envoy, home, request, sendings, done] {
+    sendings->is_repeated = true;
+    if (sendings->is_over) return;
+    envoy->send_to_all(home, request, timing::kRequestLife, [sendings, done](http::Result result) {
+      if (result.response && result.response->headers.contains(api::kHomeHeader) && !sendings->is_over.exchange(true))
+        done(std::move(result));
+    });
+  };
+  member_->front.io.post([member = member_, repeat](LocalTime now) {
+    member->front.registry.after(now, kAskOthers, [envoy = member->envoy, repeat](LocalTime) { envoy->post(repeat); });
+  });
 }
 
 void Spanning::serve(const api::Call& call, const Respond& respond) {

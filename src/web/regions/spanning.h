@@ -46,6 +46,7 @@ class Spanning : public std::enable_shared_from_this<Spanning> {
   std::shared_ptr<Member> member_;
   std::shared_ptr<Home> home_;
   Directory& directory_;
+  std::uint32_t number_;  // of this replica
 };
 
 }  // namespace fabric::regions
