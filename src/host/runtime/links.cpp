@@ -127,15 +127,24 @@ void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& l
   if (pipes_) pipes_->take_edition(plant, self, layout);
 }
 
-int Links::use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell) {
+int Links::use_pipes(const Plant& plant, ProcessId self, const PortLayout& layout, int bell,
+                     std::vector<LinkId> but) {
   pipes_.emplace(
-      bell, [this](PortId port, TrueTime came, const PipeReader::Batch& batch) { admit(port, came, batch); });
+      bell, [this](PortId port, TrueTime came, const PipeReader::Batch& batch) { admit(port, came, batch); },
+      std::move(but));
   pipes_->take_edition(plant, self, layout);
   return pipes_->descriptor();
 }
 
 void Links::open_pipes(bool open) {
   if (pipes_) pipes_->set_open(open);
+}
+
+// Should the pipe close while its room fills, the datagram goes by loopback, which takes one of any size. A
+// link that is made to lose datagrams keeps to its MTU, so that it loses as a cable would.
+TrunkRoom Links::lend_room(PortId port, Lane lane) {
+  if (!pipes_ || tunnel(port) != nullptr || faults_.harms_datagrams_to(port, true_now())) return {};
+  return pipes_->lend(port, lane == Lane::live ? Traffic::live : Traffic::urgent);
 }
 
 void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
