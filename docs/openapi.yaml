@@ -1006,6 +1006,8 @@ components:
         frame: {type: [integer, "null"]}
         time: {$ref: "#/components/schemas/Time"}
         time_ns: {type: [integer, "null"], format: int64}
+        home: {type: string, description: "Of a salvo across regions: the one that decided its frame"}
+        regions: {type: array, items: {type: string}, description: Those that take part in it}
         timecode: {type: string, description: "The frame by the clock in the plant's time zone, as HH:MM:SS:FF"}
         dry_run: {const: true}
         resent: {const: true}
@@ -1030,7 +1032,7 @@ components:
             required: [destination, state, frame]
             properties:
               destination: {type: string}
-              state: {enum: [accepted, rejected, cancelled, failed]}
+              state: {enum: [accepted, rejected, cancelled, failed, unknown], description: "`unknown` while its region cannot be reached"}
               frame: {type: [integer, "null"]}
               renamed: {const: true, description: It was rescheduled to a later frame than the salvo's}
               reason: {type: string}

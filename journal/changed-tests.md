@@ -1215,3 +1215,6 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `Lanes.cmake` | A sanitized plant has 6 CPUs for 3, which is kinder. Release lanes are unchanged. |
 | `.ci/run` | Every suite still runs once in release, since its two stages take `simulated` and all the rest. The sanitizers' stage is split into `glue` and `unit`, with the same tests. A pause of 20 s comes first, and the summary now names skipped tests. |
 | `SharedPort.Limit*`, `NextGuest` and the renamed sender | The limit's case now demands silence, in `GuestsInTurn`. What is left of it, on one stated host, is a known issue. The others follow a documented change: a guest on the last one's host plays only with a `source_ip`, so they state one. The renamed sender must also stay silent without it. |
+| `models/regions.pml` | Rewritten for the protocol that was built. `VOTE_FIRST` and `OLD_VOTES` are gone with their rules: the answer now waits for every part to be logged (`ACK_FIRST`), and a part whose hold has ended is planned afresh. Three rules are new. |
+| `Running.WhatIsNotBuiltIsRefused`, `WhatIsAnotherRegionsIsNotCalledUnknown`, `regions.EndToEnd` | They demanded refusals of what is now built: a salvo across regions, and locks, saves, delays and history of another region. `Across.*` demands the results. The refusals are still demanded of a request that names the wrong region. |
+| The judge's `Salvo::is_part` | A region's judge neither times a part of a salvo across regions nor asks for the cause of its refusal. `across_check.cpp` does both, across the regions. No salvo that it judged before is affected. |

@@ -56,6 +56,7 @@ Each region has its own log, so two can accept one id, and each has its own "las
 | Ask the others before rejecting a fire | If two regions each have a saved salvo of that name, a resend would still fire both |
 | **An undo, a fire or a deletion names its region** | Chosen. A resend then meets the same log through any replica |
 
+[A salvo across regions](salvos-across-regions.md) has a home, which answers for its id. An undo that names its salvo is sent to wherever a look-up finds that.
 The console and `--dir DIR/REGION` name their region in every request, so they never wait for another. That folder no longer passes a take on: if it did, an undo or look-up there would miss it.
 
 ## Credentials
@@ -96,31 +97,3 @@ Three hubs, 60 to 90 ms apart there and back, simulated on ten seeds of each dri
 | `three-hubs`: any hub's, while a tie line, a border router and a leader are lost | 1,665 single, 472 salvos | 15 to 39 ms, or 83 to 113 if cold | 121 ms |
 
 Neither has breakaways. The first did at the start, and that run is now the test of the mute on rejoining. A cold take costs the tie line's round trip, since no head start crosses it.
-
-## A salvo across regions
-
-This is designed and modelled (`models/regions.pml`), and not built. Until it is, such a salvo is refused.
-
-Its **home** is the first region in the file that has one of its destinations, so that a resend through any replica meets the same log.
-
-1. The home's leader sends each region its part. Nothing is logged at home yet.
-2. Each region checks its part, and logs it as **held** while its nodes fetch. A held part has no frame, never fires by itself, and stands in no later take's way. Its media and capacity are kept until a stated frame, about three round trips on.
-3. Once that has committed and its nodes are ready, the region **votes**, with the soonest frame that it could pick and the last that it holds.
-4. The home logs the **decision**: the latest of those frames plus the way back, with the regions that have voted. With `require: all` it logs an abort unless all have. The client is answered when this commits.
-5. Every replica at home sends the decision until each region has logged it. Each then gives its part that frame.
-
-That is a round trip and a half, two commits and the fetch. A fetch over the longest tie line is another round trip, but starts at step 2, so the worst case is about 2.5 round trips, and 1.5 if the sources are near or warm.
-Starting the fetch at home, by the source's region offering the flow, would save half of one.
-
-| A partition, or a region's failure | `require: any` | `require: all` |
-|---|---|---|
-| before its part arrives, or before its vote does | The others cut together. Its routes are rejected with the cause. A part that it holds never fires | Nothing cuts |
-| of the home, before the decision commits | The client gets `unknown`, and a resend starts again. Held parts let their media go. A region that asks about one has the home log an abort | the same |
-| after the decision, before it arrives | The others cut on the frame. It stays wholly old, and cuts on a later frame once it hears, as a cut-off node does. The record says so | the same: all were ready, and no protocol can do better |
-| after it has logged the decision | It cuts on the frame, though cut off | the same |
-
-A cancel goes to the home. Before the decision it is the abort. After it, each region logs it even if the decision has not come, and the answer is `unconfirmed` for those that have not said so.
-A look-up joins the home's decision with each part's record. Undo and saved salvos are salvos, kept at their home.
-
-The model has two regions, two home leaders, crashes, and messages that are lost, late or repeated, in 74,237 states. Each of its six rules, taken out, breaks an assertion.
-The one that matters most beside a region's own salvos is that a held part must not fire at its bound.

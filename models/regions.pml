@@ -1,108 +1,140 @@
 /*
- * A salvo for two regions, as journal/regions.md designs it. It is not built yet. Each region's log is one variable
- * here: salvo.pml covers an entry's way from there to its nodes.
+ * A salvo across regions (registry/core/voter.h, web/regions/span_*.h): a home and two other regions. Each region's
+ * log is a few variables here: salvo.pml covers an entry's way from there to its nodes, and cancel.pml a withdrawal.
  *
- * The home region has leader 0 and then leader 1. One that is deposed need not know it, and goes on sending, but can
- * log nothing. Any message may be lost, repeated or late, so each stays deliverable for ever, and a partition is a
- * message that does not come. A region may crash and keep only its log. The two leaders would name different frames.
+ * The home has leader 0 and then leader 1. One that is deposed need not know it, and goes on sending, but can log
+ * nothing. Any message may be lost, repeated or late, so each stays deliverable for ever, and a partition is a message
+ * that does not come. A region may crash and keep only its log. Its own operators take its destination at any time.
  *
- * Checked: a region cuts only for a logged decision that includes it; all that are in time cut on its frame; with
- * `all`, none cuts unless both were ready; an accepted salvo has its parts in their regions' logs; no frame is named
- * after a region has let its media go; and nothing cuts once its cancel is confirmed.
+ * Checked: a region cuts only for a logged decision that includes it, on its frame if it had logged its part by then;
+ * with `all`, none cuts unless both were ready; an acknowledged salvo has every part in its region's log; a part
+ * undoes no later take; nothing cuts once its cancel is confirmed; and a cancel that reaches both regions in good time
+ * stops both or neither.
  * Each of these switches takes out a rule, and the check must then fail:
- *   TELL_FIRST    the home sends its decision before it is logged
- *   VOTE_FIRST    a region votes before its part is logged
- *   ALL_GOES_ON   a salvo that requires all goes ahead without a silent region
- *   FIRE_AT_BOUND a region that hears nothing cuts at the end of its hold
- *   OLD_VOTES     a vote counts for any frame
- *   FORGET_CANCEL a cancel that overtakes the decision leaves no record
+ *   TELL_FIRST     the home sends its decision before it is logged
+ *   ACK_FIRST      the client is answered once the home has logged the decision
+ *   VOTE_UNREADY   a region votes for a salvo that requires all without its nodes' word
+ *   ALL_GOES_ON    a salvo that requires all goes ahead without a silent region
+ *   FIRE_AT_BOUND  a region that hears nothing cuts at the end of its hold
+ *   NO_YIELD       a part is logged whole, though a later take has its destination
+ *   FORGET_CANCEL  a cancel that overtakes a part leaves no record
+ *   NEAR_BY_ARRIVAL each region judges whether a cancel is in time by when it came there
  */
 #define NONE 0
-#define ABORT 9
-#define LAST 3 /* the time runs to this, in frames */
+#define REFUSED 9
+#define LAST 4 /* the time runs to this, in frames */
+#define LEAD 1 /* the way to the farthest region */
 
 bool all;
 byte time;
 
 byte leader;
-byte decided;     /* in the home's log: a frame, or ABORT */
+byte decided;     /* in the home's log: a frame, or REFUSED */
 byte included;    /* likewise: one bit for each region */
 byte heard[2];    /* by leader: one bit for each region's vote */
 byte told[2];     /* by leader: the frame that it has sent */
 byte told_to[2];
-bool cancelling;  /* logged at home, after the decision */
+byte cancel_sent; /* its time, plus 1 */
 
-bool pending[2];  /* the part is in a leader's memory */
-bool logged[2];
-byte hold[2];     /* the last frame for which its media and capacity are kept */
-bool voted[2];
-byte frame[2];    /* in the region's log */
-bool cancelled[2], confirmed[2], cut[2];
+bool held[2];     /* in a leader's memory */
+bool ready[2];    /* its nodes have said so */
+bool voted[2];    /* in the region's log, as are the next four */
+byte part[2];     /* the frame that its routes have, or REFUSED */
+bool replaced[2], stopped[2], closing[2];
+bool overtaken[2]; /* a later take has cut */
+bool prompt[2];    /* the cancel came within LEAD, and found the part */
+bool cut[2];
 
-#ifdef VOTE_FIRST
-#define stored(r) (pending[r] || logged[r])
-#else
-#define stored(r) logged[r]
-#endif
+#define bit(r) (1 << r)
+#define frame_of(l) (l + 3)
+#define has_frame(x) (x != NONE && x != REFUSED)
+
 #ifdef ALL_GOES_ON
 #define enough(l) (heard[l] != 0)
 #else
 #define enough(l) (heard[l] == 3 || (!all && heard[l] != 0))
 #endif
-#define holds(l, r) (!(heard[l] & (1 << r)) || l + 1 <= hold[r])
-#ifdef OLD_VOTES
-#define in_time(l) (time < l + 1)
+#ifdef VOTE_UNREADY
+#define may_vote(r) held[r]
 #else
-#define in_time(l) (time < l + 1 && holds(l, 0) && holds(l, 1))
-#endif
-
-inline decide(l) {
-  decided = l + 1; included = heard[l];
-  assert((!(included & 1) || logged[0]) && (!(included & 2) || logged[1]));
-  assert((!(included & 1) || decided <= hold[0]) && (!(included & 2) || decided <= hold[1]))
-}
-
-inline fire(r, on) {
-  cut[r] = true;
-  assert(decided != NONE && decided != ABORT && (included & (1 << r)));
-  assert(on == decided || (on > decided && time > decided));
-  assert(!all || (voted[0] && voted[1]));
-  assert(!confirmed[r])
-}
-
-#define region(r) \
-  :: atomic { !pending[r] && !logged[r] && !voted[r] -> pending[r] = true; hold[r] = time + 1 } \
-  :: atomic { pending[r] -> pending[r] = false } /* it crashes */ \
-  :: atomic { pending[r] -> pending[r] = false; logged[r] = true } \
-  :: atomic { stored(r) && !voted[r] && time <= hold[r] -> voted[r] = true } \
-  :: atomic { voted[r] && !(heard[0] & (1 << r)) -> heard[0] = heard[0] | (1 << r) } \
-  :: atomic { voted[r] && !(heard[1] & (1 << r)) -> heard[1] = heard[1] | (1 << r) } \
-  :: atomic { logged[r] && !frame[r] && (told_to[0] & (1 << r)) -> frame[r] = told[0] } \
-  :: atomic { logged[r] && !frame[r] && (told_to[1] & (1 << r)) -> frame[r] = told[1] } \
-  :: atomic { frame[r] && !cut[r] && !cancelled[r] && time >= frame[r] -> fire(r, time) } /* later: it is rescheduled */ \
-  :: atomic { cancelling && !cut[r] && !confirmed[r] -> confirmed[r] = true; cancelled[r] = keeps_cancel(r) } \
-  :: atomic { gives_up(r) -> fire(r, time) }
-
-#ifdef FORGET_CANCEL
-#define keeps_cancel(r) (frame[r] != NONE)
-#else
-#define keeps_cancel(r) true
-#endif
-#ifdef FIRE_AT_BOUND
-#define gives_up(r) (voted[r] && !frame[r] && !cut[r] && time == hold[r])
-#else
-#define gives_up(r) false
+#define may_vote(r) (held[r] && (ready[r] || !all))
 #endif
 #ifdef TELL_FIRST
-#define tells_early(l) (!told[l] && enough(l) && in_time(l))
+#define tells_early(l) (!told[l] && enough(l))
 #else
 #define tells_early(l) false
 #endif
+#define has_logged(r) (!(included & bit(r)) || part[r] != NONE)
+#ifdef ACK_FIRST
+#define may_answer true
+#else
+#define may_answer (has_logged(0) && has_logged(1))
+#endif
+#ifdef FIRE_AT_BOUND
+#define gives_up(r) (held[r] && voted[r] && part[r] == NONE && !cut[r] && time == LAST)
+#else
+#define gives_up(r) false
+#endif
+#ifdef NO_YIELD
+#define yields(r) false
+#else
+#define yields(r) overtaken[r]
+#endif
+#ifdef FORGET_CANCEL
+#define tombstone NONE
+#else
+#define tombstone REFUSED
+#endif
+#ifdef NEAR_BY_ARRIVAL
+#define is_near (time + LEAD >= decided)
+#else
+#define is_near (cancel_sent - 1 + LEAD >= decided)
+#endif
+
+inline fire(r) {
+  cut[r] = true;
+  assert(has_frame(decided) && (included & bit(r)));
+  assert(part[r] >= decided);
+  assert(!all || (ready[0] && ready[1]));
+  assert(!overtaken[r]);
+  assert(!stopped[r])
+}
+
+/* A part that comes after its frame is given the next. */
+inline log_part(r, frame) {
+  part[r] = (time < frame -> frame : time + 1);
+  replaced[r] = yields(r);
+  held[r] = false
+}
+
+/* The id is decided first, so a part that is still on its way meets that record. */
+inline stop(r) {
+  prompt[r] = (time <= cancel_sent - 1 + LEAD && part[r] != NONE);
+  if
+  :: is_near || time >= decided -> closing[r] = true
+  :: else -> stopped[r] = true; if :: part[r] == NONE -> part[r] = tombstone :: else -> part[r] = REFUSED fi
+  fi;
+  assert(!(prompt[0] && prompt[1]) || stopped[0] == stopped[1])
+}
+
+#define region(r) \
+  :: atomic { !held[r] && part[r] == NONE -> held[r] = true } \
+  :: atomic { held[r] -> held[r] = false } /* it crashes, or its hold ends */ \
+  :: atomic { held[r] && !ready[r] -> ready[r] = true } \
+  :: atomic { may_vote(r) && !voted[r] -> voted[r] = true } \
+  :: atomic { voted[r] && !(heard[leader] & bit(r)) -> heard[leader] = heard[leader] | bit(r) } \
+  :: atomic { r == 0 && voted[r] && part[r] == NONE && !overtaken[r] -> overtaken[r] = true } \
+  :: atomic { part[r] == NONE && (told_to[0] & bit(r)) -> log_part(r, told[0]) } \
+  :: atomic { part[r] == NONE && (told_to[1] & bit(r)) -> log_part(r, told[1]) } \
+  :: atomic { has_frame(part[r]) && !replaced[r] && !cut[r] && time >= part[r] -> fire(r) } \
+  :: atomic { cancel_sent && has_frame(decided) && !cut[r] && !stopped[r] && !closing[r] -> stop(r) } \
+  :: atomic { gives_up(r) -> fire(r) }
 
 #define home(l) \
-  :: atomic { leader == l && !decided && enough(l) && in_time(l) -> decide(l) } \
-  :: atomic { tells_early(l) -> told[l] = l + 1; told_to[l] = heard[l] } \
-  :: atomic { leader >= l && decided && decided != ABORT && !told[l] -> told[l] = decided; told_to[l] = included }
+  :: atomic { leader == l && !decided && enough(l) && time + LEAD < frame_of(l) -> \
+              decided = frame_of(l); included = heard[l] } \
+  :: atomic { tells_early(l) -> told[l] = frame_of(l); told_to[l] = heard[l] } \
+  :: atomic { leader >= l && has_frame(decided) && !told[l] -> told[l] = decided; told_to[l] = included }
 
 active proctype plant() {
   if :: all = true :: skip fi;
@@ -111,8 +143,9 @@ active proctype plant() {
   region(1)
   home(0)
   home(1)
-  :: atomic { !decided -> decided = ABORT } /* for a refusal, a cancel, or a region that asks about an unknown part */
-  :: atomic { decided && !cancelling -> cancelling = true }
+  :: atomic { !decided -> decided = REFUSED } /* for a vote against, a silence, or a cancel */
+  :: atomic { has_frame(decided) && may_answer -> assert(has_logged(0) && has_logged(1)) } /* it is acknowledged */
+  :: atomic { !cancel_sent -> cancel_sent = time + 1 }
   :: atomic { leader == 0 -> leader = 1 }
   :: atomic { time < LAST -> time++ }
   od

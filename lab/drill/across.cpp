@@ -15,6 +15,7 @@ namespace {
 
 constexpr Nanos kAllSteps = 260ms;  // of a salvo across three hubs
 constexpr Nanos kMishapLength = 1500ms;
+constexpr Nanos kPatience = 500ms;
 constexpr Nanos kAskAgain = 300ms;
 constexpr std::size_t kMostSendings = 5;
 
@@ -141,7 +142,16 @@ void Across::post(std::size_t at) {
     salvo.frame = frame_at(due, regions_[0].house_rate).value;
   }
   show_regions(at, "POST");
-  send(salvo.from, at, post_salvo(serialize(body_of(salvo, regions_, std::nullopt))), 0);
+  const web::Request request = post_salvo(serialize(body_of(salvo, regions_, std::nullopt)));
+  send(salvo.from, at, request, 0);
+  // An impatient operator sends it again through another region, while the first sending is still under way.
+  const std::size_t other = (salvo.from + 1) % regions_.size();
+  seats_[other].harness->at(record_.begin + salvo.at + kPatience, [=, this] {
+    std::unique_lock lock(mutex_);
+    const bool is_answered = std::ranges::count(record_.salvos[at].answers, "POST", &AcrossSalvo::Answer::method) > 0;
+    lock.unlock();
+    if (!is_answered) send(other, at, request, kMostSendings - 1);
+  });
 }
 
 // As a request that got no answer, so that its judge looks it up there.

@@ -100,7 +100,12 @@ class EndToEnd(unittest.TestCase):
         self.assertIn("north-mon6", plant.fabric("status").stdout)
         exported = plant.fabric("export", "--json", "--dir", str(plant.dir / "east")).stdout
         self.assertEqual(len(json.loads(exported)["routes"]), 6)
-        self.assertIn("only be asked of one region", plant.fabric("history").stderr)
+        history = plant.fabric("history").stdout
+        self.assertTrue("east-mon1" in history and "west-mon1" in history, history)
+        both = [{"destination": f"{region}-mon3", "source": "west-cam5"} for region in ("east", "west")]
+        wait_until(lambda: plant.post({"routes": both, "require": "all"})[1]["outcome"] == "accepted", "both")
+        for route in both:
+            plant.wait_for(route["destination"], video="west-cam5")
         self.assertIn("only be asked of one region", plant.fabric("recover").stderr)
         self.assertIn("west-mon1", plant.fabric("history", "--dir", str(plant.dir / "west")).stdout)
         north = ("--dir", str(plant.dir / "north"))

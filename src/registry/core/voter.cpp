@@ -109,18 +109,37 @@ void Voter::hint(Hold& hold) {
   hold.next_hint = context_.steady() + kHintAgain;
 }
 
-// An earlier take for one of its destinations has no frame yet, and this one must not go before it. Of salvos
-// across regions, only those that one replica took have an order, so two never wait for each other.
+// Of salvos across regions, only those that one replica took have an order, so two never wait for each other.
+std::vector<SalvoKey> Voter::undecided_before(const Hold& hold, bool of_its_home) const {
+  const pb::Span& span = *hold.plan.result.span;
+  std::vector<SalvoKey> keys;
+  for (const auto& [key, other] : promises_) {
+    if (span.at_once() && other.at_once && !other.is_logged && other.via == span.via() &&
+        other.asked < decode_time(span.asked()) && (other.home == span.home()) == of_its_home &&
+        key != digest(hold.request->id) && context_.time() - other.since < kLongestWaitForAnother &&
+        names_any(*hold.request, other.destinations))
+      keys.push_back(key);
+  }
+  return keys;
+}
+
+// The home orders its own salvos, which spares each a round trip. False while one has yet to be decided.
+bool Voter::follow_earlier(pb::Span& span) const {
+  for (const SalvoKey key : span.after()) {
+    const auto earlier = context_.state.history().record(key);
+    if (!earlier && context_.time() - decode_time(span.asked()) < kLongestWaitForAnother) return false;
+    if (earlier && earlier->result.span && earlier->result.span->refusal().empty())
+      span.set_frame(std::max(span.frame(), earlier->result.span->frame()));
+  }
+  span.clear_after();
+  return true;
+}
+
+// An earlier take for one of its destinations has no frame yet, and this one must not go before it.
 bool Voter::follows_another(const Hold& hold) const {
   const pb::Span& span = *hold.plan.result.span;
   if (!span.at_once() || context_.steady() - hold.began > kLongestWaitForAnother) return false;
-  const auto is_earlier = [&](const auto& each) {
-    const Promise& other = each.second;
-    return each.first != digest(hold.request->id) && other.at_once && !other.is_logged && other.via == span.via() && other.asked < decode_time(span.asked()) &&
- context_.time() - other.since < kLongestWaitForAnother &&
-           names_any(*hold.request, other.destinations);
-  };
-  return std::ranges::any_of(promises_, is_earlier) ||
+  return !undecided_before(hold, false).empty() ||
          follows_open_take(context_, *hold.request, decode_time(span.since())) ||
          proposals_.any_plan([&](const Plan& each) {
            return each.opens != PlantTime{} && each.result.asked <= decode_time(span.since()) &&
@@ -158,6 +177,7 @@ void Voter::vote_if_due(Hold& hold) {
   lead += way + timing::kEntryPerRoute * static_cast<int>(request.routes.size());
   pb::Span span = *vote.span;
   span.set_lead(lead.count());
+  for (const SalvoKey key : undecided_before(hold, true)) span.add_after(key);
   vote.span = std::make_shared<const pb::Span>(std::move(span));
 
   pb::Entry entry;
@@ -212,7 +232,8 @@ Plan Voter::plan_part(SalvoRequest& request, const pb::Span& span, const std::op
   for (const std::size_t place : plan.result.outcome == Outcome::accepted ? replaced : decltype(replaced)()) {
     RouteResult& route = plan.result.routes[place];
     route.state = TakeState::replaced;
-    route.frame = first_due(context_.plant.destinations[route.destination], plan.result.time);
+    route.frame = first_due(context_.plant.destinations[route.destination],
+ frame_start(decode_frame(span.frame()), context_.plant.house_rate));
   }
   return plan;
 }
@@ -221,6 +242,8 @@ std::optional<Wait> Voter::propose_part(ForwardedRequest forwarded) {
   const SalvoKey key = digest(forwarded.request->id);
   const Rate house = context_.plant.house_rate;
   pb::Span span = *forwarded.request->span;
+  if (!follow_earlier(span))  // with no claim on its destinations
+    return Wait{Awaits::entry, std::make_shared<const SalvoRequest>(SalvoRequest{.id = forwarded.request->id})};
   const auto request = std::make_shared<SalvoRequest>(*resolve(context_, under_way_, forwarded.request));
   if (proposals_.any_plan([&](const Plan& each) {
         return (each.result.span || each.result.asked > decode_time(span.since())) &&
@@ -236,6 +259,7 @@ std::optional<Wait> Voter::propose_part(ForwardedRequest forwarded) {
     armed->hinted = {context_.self, context_.time(), context_.time()};  // they have been repeated
   }
   if (span.step() == pb::Span::DECIDE) name_frame(*request, span, armed);
+  if (armed) armed->called_off = false;  // it is decided, and so are the others' parts
   if (!span.refusal().empty()) {
     request->refusal = span.refusal();
   } else if (span.parts_size() > 0 && !span.parts(0).left_out().empty()) {
@@ -272,7 +296,7 @@ std::optional<Wait> Voter::propose_part(ForwardedRequest forwarded) {
 void Voter::promise(const SalvoResult& part, bool is_logged) {
   const pb::Span& span = *part.span;
   const Promise& made = promises_[digest(part.id)] = {
-      accepted_in(part), decode_time(span.asked()), decode_time(span.since()), span.via(), span.at_once(),
+      accepted_in(part), decode_time(span.asked()), decode_time(span.since()), span.via(), span.home(), span.at_once(),
       part.require_all,  is_logged,                 is_logged ? part.time : decode_time(span.since()) + kHoldFor};
   // Takes that are asked for from now on go after it.
   if (is_logged && span.at_once()) frames_.note_picked(made.destinations, part.time);

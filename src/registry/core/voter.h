@@ -40,6 +40,7 @@ class Voter {
     PlantTime asked;
     PlantTime since;
     std::uint32_t via = 0;
+    std::string home;
     bool at_once = false;
     bool require_all = false;
     bool is_logged = false;
@@ -57,6 +58,8 @@ class Voter {
 
   void promise(const SalvoResult& part, bool is_logged);
   void hint(Hold& hold);
+  std::vector<SalvoKey> undecided_before(const Hold& hold, bool of_its_home) const;
+  bool follow_earlier(pb::Span& span) const;
   bool follows_another(const Hold& hold) const;
   void vote_if_due(Hold& hold);
   void release(SalvoKey key);

@@ -127,6 +127,7 @@ void Withdrawer::hold_supported(DestinationId id, const Take& undecided) {
 
 // A scheduled salvo was judged too near by commits that were slow, and that of its cancel or lock was not.
 bool Withdrawer::is_still_stoppable(const Record& salvo, std::vector<DestinationId> stopped) {
+  if (salvo.result.span) return false;  // it may have been too near for its other regions
   for (const RouteResult& route : salvo.result.routes) {
     if (salvo.closes_whole && route.state == TakeState::accepted) stopped.push_back(route.destination);
   }

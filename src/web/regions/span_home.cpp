@@ -75,6 +75,7 @@ void Home::on_vote(const std::shared_ptr<Poll>& poll, int place, const http::Res
         timing::kVoteWait);
     span.set_lead(std::max(span.lead(), place == 0 ? vote.lead() : (way + timing::kWakeUp).count() + vote.lead()));
     span.set_frame(std::max(span.frame(), vote.frame()));
+    span.mutable_after()->MergeFrom(vote.after());
     part.set_since(vote.since());
   }
   if (span.undo()) *part.mutable_routes() = vote.routes();

@@ -15,6 +15,7 @@ pb::Vote vote_of(const SalvoResult& result, const api::Names& names) {
   vote.set_frame(result.frame.value);
   if (result.span) {
     vote.set_lead(result.span->lead());
+    *vote.mutable_after() = result.span->after();
     vote.set_since(result.span->since());
   }
   for (const RouteResult& route : result.routes) {

@@ -1,0 +1,55 @@
+# Salvos across regions
+
+## The problem
+
+Each [region](regions.md) has its own log, and must switch while the others are cut off. A salvo with destinations in several must still cut on one frame, be durable once acknowledged, and be decided once.
+The target, at three hubs 60 to 90 ms apart there and back, is two round trips and three frames: 240 ms. A hub's own takes must stay within two frames.
+
+## Options
+
+Only the last was built. The others' figures are counts of one-way trips of 45 ms, for an operator who is not at the home.
+
+| Option | Warm; cold and `all` | Verdict |
+|---|---|---|
+| The first replica names a frame by forecast, and sends each region a cue | 3; cannot | It does not know what is warm elsewhere, so every salvo pays for a cold fetch. Two sendings through two regions name two frames |
+| Every region sends its vote to every other, and each takes the latest | 2; 4 | The quickest. But leaving a silent region out needs one log to say so, and so does deciding an id once |
+| The part is an [open take](picking.md) that does not fire at its bound, and any replica passes the frame to the nodes | 4; 5 | It would also survive a region's loss of its leader. But later takes would queue behind a take whose frame another region must give, and every rule of picks would need a second case |
+| The first design: answer once the home has logged the decision | 4; 6 | A part that is refused or late would contradict an answer already given |
+| **Each region logs a vote and holds its part. The home logs the frame. Each logs its part as a cue, and only then is the client answered** | 4; 5 | Chosen. The nodes and the take's states are unchanged |
+
+## The design
+
+[The manual](../docs/regions.md#a-salvo-across-regions) has the steps, and what a partition at each does. `control/span.proto` has the messages, and `models/regions.pml` the model: 1.3 million states, and eight rules that each break it when taken out.
+
+- **A vote is an entry** that changes no state. Answers come only from the log, so any replica can take the question, and the next leader knows what was promised. Only the hold on media and capacity is lost with a leader, and the part is then planned afresh.
+- **The decision is the home's own part,** with the others' attached. So it has an id's rules for nothing: one decision, resends, a change of leader.
+- **The home's leader names the frame,** and not the replica that gathered the votes. Whatever holds the decision up then delays all regions alike.
+- **The ways are measured** by each vote, since all regions keep one time. The longer of there and back counts, with the time that the request took to read.
+- **Everything urgent goes to all of a region's replicas at once.** Each replica at home also tells one replica of each region, and goes on for a minute (`Courier`). The replica that took the request asks the regions too, so that fetches start a trip sooner.
+- **A part that never came is logged as refused** by whoever needs it stopped. The id is then used up there, so no clock is needed to know that it will never cut.
+- **A held part yields** (`later_takes.h`). The other way to keep one replica's order was for later takes to wait for the salvo, and so for a region that may be cut off.
+  Two salvos across regions are ordered by frame and then by when they were asked, which every region sees alike.
+- **A cancel carries the time at which it was sent,** and every region judges by that whether it is too late.
+
+## Figures
+
+See the drills.
+
+## What stands in the way
+
+A salvo that requires all and takes a cold source from the farthest hub makes five trips: the part, the join, the media, the vote and the decision. That is 225 ms before any commit or frame.
+A head start across the tie line would save one or two of them, and votes sent to every region another. Warm salvos from a hub that is not the home make four, and would make three if each region sent its vote straight to the home.
+That was left out because the decision would then need a second connection while the first was still busy, and a handshake that nobody had measured would make the part late.
+
+## Wrong guesses
+
+- **That a cancel which is too near needs no more thought.** The leader looks again at a cue that is closing, and withdraws it if its own nodes can still be reached. The region nearest the canceller then stopped, and the rest cut.
+- **That a cancel which overtakes the decision only calls off the home's hold.** It also marked the other regions' holds, which then allowed time for it, and so logged their parts late. The drill found this on four of eight seeds.
+- **That a salvo could wait in each region for the one before it.** That cost a round trip whenever two shared a destination, and 298 ms at worst. The home now orders those that are its own.
+- **That a home's `unknown` was worth asking its other replicas about.** It is about a third region, and three tries took 9 s.
+
+## Limits
+
+- A region that loses its leader between its vote and its part cuts late, as the record says.
+- A vote's hold on capacity, and its delay of locks, end after 3.4 s and 0.6 s. A part that comes later may be refused, though the salvo required all and the others have cut. The answer then says which region refused it.
+- A look-up or cancel still goes to every region, since nothing in an id says where it is. It waits for no other once one has named the home.
