@@ -342,12 +342,14 @@ Routers routes_of(const std::shared_ptr<WholePlant>& front) {
   add(whole, "PUT", {"/api/v1/saved/{name}"}, &Of::save);
   add(whole, "POST", {"/api/v1/saved/{name}/fire"}, &Of::needs_region);
   add(whole, "DELETE", {"/api/v1/saved/{name}"}, &Of::needs_region);
+  for (const char* method : {"PUT", "DELETE"}) add(whole, method, {"/api/v1/bookings/{name}"}, &Of::needs_region);
 
   api::Router& named = routes.named;
   add(named, "POST", {"/api/v1/salvos", http::kLargeSalvosPath, "/api/v1/locks", "/api/v1/unlock", "/api/v1/acknowledge"},
       &Of::only_here);
   add(named, "GET", {"/api/v1/as-run", "/api/v1/destinations/{destination}", "/api/v1/destinations/{destination}/why"},
       &Of::only_here);
+  add(named, "PUT", {"/api/v1/bookings/{name}"}, &Of::only_here);
   add(named, "POST", {"/api/v1/undo"}, &Of::undo_here);
   add(named, "PUT", {"/api/v1/saved/{name}"}, &Of::save_here);
   add(named, "POST", {"/api/v1/saved/{name}/fire"}, &Of::fire_here);
