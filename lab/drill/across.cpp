@@ -26,7 +26,8 @@ bool has_levels_of(const Plant& plant, SourceId source, const Destination& desti
   });
 }
 
-boost::json::object body_of(const AcrossSalvo& salvo, std::span<const Plant> regions, std::optional<std::size_t> only) {
+boost::json::object body_of(const AcrossSalvo& salvo, std::span<const Plant> regions,
+                            std::optional<std::size_t> only) {
   boost::json::object body{{"id", salvo.id}, {"require", salvo.requires_all ? "all" : "any"}};
   if (salvo.frame) body["frame"] = *salvo.frame;
   if (only) body["part"] = true;
@@ -34,7 +35,8 @@ boost::json::object body_of(const AcrossSalvo& salvo, std::span<const Plant> reg
   for (const AcrossSalvo::Route& route : salvo.routes) {
     const Plant& plant = regions[route.region];
     if (only.value_or(route.region) == route.region)
-      routes.push_back({{"destination", plant.destinations[route.destination].name}, {"source", plant.sources[route.source].name}});
+      routes.push_back({{"destination", plant.destinations[route.destination].name},
+                        {"source", plant.sources[route.source].name}});
   }
   body["routes"] = std::move(routes);
   return body;
@@ -42,7 +44,8 @@ boost::json::object body_of(const AcrossSalvo& salvo, std::span<const Plant> reg
 
 }  // namespace
 
-Across::Across(std::span<const Plant> regions, const Drill& drill) : regions_(regions), seats_(regions.size()) {
+Across::Across(std::span<const Plant> regions, const Drill& drill)
+    : regions_(regions), seats_(regions.size()) {
   const AcrossSpec& spec = drill.across.value();
   Dice dice(drill.seed, 50);
   const Nanos gap{std::llround(1e9 / spec.salvos_per_s)};
@@ -51,25 +54,30 @@ Across::Across(std::span<const Plant> regions, const Drill& drill) : regions_(re
     draw_salvo(drill, at, dice);
     if (at < next_mishap || at + kMishapLength > *drill.length) continue;
     const std::size_t region = dice.pick(record_.salvos.back().routes).region;
-    record_.mishaps.push_back({at + dice.between(0ns, kAllSteps), kMishapLength, region,
-                               static_cast<Mishap::Kind>(dice.below(3))});
+    record_.mishaps.push_back(
+        {at + dice.between(0ns, kAllSteps), kMishapLength, region, static_cast<Mishap::Kind>(dice.below(3))});
     next_mishap = at + *spec.mishap_interval;
   }
   for (const EventLine& line : drill.events) {
     JsonFields fields(line.json);
-    const auto seconds = [&](const char* key) { return Nanos{std::llround(1e9 * fields.number(key, 0, 1e6).value_or(0))}; };
+    const auto seconds = [&](const char* key) {
+      return Nanos{std::llround(1e9 * fields.number(key, 0, 1e6).value_or(0))};
+    };
     record_.mishaps.push_back({seconds("at_s"), seconds("duration_s"), 0, Mishap::Kind::stated});
   }
 }
 
 void Across::draw_salvo(const Drill& drill, Nanos at, Dice& dice) {
   const AcrossSpec& spec = *drill.across;
-  AcrossSalvo salvo{.id = fmt::format("across-{}", record_.salvos.size()), .at = at, .from = dice.below(regions_.size())};
+  AcrossSalvo salvo{
+      .id = fmt::format("across-{}", record_.salvos.size()), .at = at, .from = dice.below(regions_.size())};
   salvo.replica = dice.below(regions_[salvo.from].replicas.size());
   salvo.requires_all = dice.chance(spec.all_share);
   if (dice.chance(spec.cue_share)) salvo.notice = dice.between(500ms, 1200ms);
-  if (dice.chance(spec.cancel_share)) salvo.cancel_after = dice.between(0ms, salvo.notice.value_or(0ms) + kAllSteps);
-  const std::size_t left_out = regions_.size() > 2 && dice.chance(0.3) ? dice.below(regions_.size()) : regions_.size();
+  if (dice.chance(spec.cancel_share))
+    salvo.cancel_after = dice.between(0ms, salvo.notice.value_or(0ms) + kAllSteps);
+  const std::size_t left_out =
+      regions_.size() > 2 && dice.chance(0.3) ? dice.below(regions_.size()) : regions_.size();
   const bool may_be_far = dice.chance(spec.far_share);
   const double fixed = spec.apart && drill.traffic ? drill.traffic->fixed_share : 1;
   for (std::size_t region = 0; region < regions_.size(); ++region) {
@@ -86,7 +94,8 @@ void Across::draw_salvo(const Drill& drill, Nanos at, Dice& dice) {
       const Destination& destination = plant.destinations[id];
       std::vector<SourceId> sources;
       for (SourceId source = 0; source < plant.sources.size(); ++source) {
-        if ((may_be_far || !plant.processes[plant.sources[source].node].remote) && has_levels_of(plant, source, destination) &&
+        if ((may_be_far || !plant.processes[plant.sources[source].node].remote) &&
+            has_levels_of(plant, source, destination) &&
             reach.needs(destination.node, source) <= destination.link_offset)
           sources.push_back(source);
       }
@@ -116,7 +125,9 @@ std::vector<EventLine> Across::mishaps() const {
   return lines;
 }
 
-void Across::join(std::size_t region, Harness& harness, Clients& clients) { seats_[region] = {&harness, &clients}; }
+void Across::join(std::size_t region, Harness& harness, Clients& clients) {
+  seats_[region] = {&harness, &clients};
+}
 
 void Across::play(std::size_t region, TrueTime begin) {
   const std::lock_guard lock(mutex_);
@@ -148,7 +159,8 @@ void Across::post(std::size_t at) {
   const std::size_t other = (salvo.from + 1) % regions_.size();
   seats_[other].harness->at(record_.begin + salvo.at + kPatience, [=, this] {
     std::unique_lock lock(mutex_);
-    const bool is_answered = std::ranges::count(record_.salvos[at].answers, "POST", &AcrossSalvo::Answer::method) > 0;
+    const bool is_answered =
+        std::ranges::count(record_.salvos[at].answers, "POST", &AcrossSalvo::Answer::method) > 0;
     lock.unlock();
     if (!is_answered) send(other, at, request, kMostSendings - 1);
   });
@@ -161,8 +173,10 @@ void Across::show_regions(std::size_t at, const std::string& method) {
   const TrueTime due = record_.begin + salvo.at + (method == "POST" ? 0ns : *salvo.cancel_after);
   for (std::size_t region = 0; region < regions_.size(); ++region) {
     if (std::ranges::count(salvo.routes, region, &AcrossSalvo::Route::region) == 0) continue;
-    const web::Request part = method == "POST" ? post_salvo(serialize(body_of(salvo, regions_, region))) : salvo_request(method, salvo.id);
-    seats_[region].harness->at(due, [clients = seats_[region].clients, part, due] { clients->note_unanswered(part, due); });
+    const web::Request part = method == "POST" ? post_salvo(serialize(body_of(salvo, regions_, region)))
+                                               : salvo_request(method, salvo.id);
+    seats_[region].harness->at(
+        due, [clients = seats_[region].clients, part, due] { clients->note_unanswered(part, due); });
   }
 }
 
@@ -170,7 +184,9 @@ void Across::show_regions(std::size_t at, const std::string& method) {
 void Across::send(std::size_t region, std::size_t at, web::Request request, std::size_t tries) {
   Seat& seat = seats_[region];
   const std::vector<ProcessId>& replicas = regions_[region].replicas;
-  const bool is_whole = request.headers.emplace(regions::kRegionHeader, regions::kEveryRegion).first->second == regions::kEveryRegion;
+  const bool is_whole =
+      request.headers.emplace(regions::kRegionHeader, regions::kEveryRegion).first->second ==
+      regions::kEveryRegion;
   request.headers["content-type"] = "application/json";
   request.headers["from"] = "across";
   ++seat.waiting;
@@ -179,13 +195,16 @@ void Across::send(std::size_t region, std::size_t at, web::Request request, std:
       [=, this, &seat, sent = seat.harness->now()](const std::optional<web::Response>& response) {
         --seat.waiting;
         std::unique_lock lock(mutex_);
-        record_.salvos[at].answers.push_back({is_whole ? request.method : "PART", sent, seat.harness->now(), response ? response->status : 0,
-                                              boost::json::value(parse_or_null(response ? response->body : ""), {})});
+        record_.salvos[at].answers.push_back(
+            {is_whole ? request.method : "PART", sent, seat.harness->now(), response ? response->status : 0,
+             boost::json::value(parse_or_null(response ? response->body : ""), {})});
         lock.unlock();
         if (request.method == "DELETE") show_regions(at, "DELETE");  // it may have acted until now
         if ((response && response->status < 500) || tries + 1 == kMostSendings) return;
-        const std::size_t next = tries == 1 && request.method != "GET" ? (region + 1) % regions_.size() : region;
-        seats_[next].harness->at(seat.harness->now() + kAskAgain, [=, this] { send(next, at, request, tries + 1); });
+        const std::size_t next =
+            tries == 1 && request.method != "GET" ? (region + 1) % regions_.size() : region;
+        seats_[next].harness->at(seat.harness->now() + kAskAgain,
+                                 [=, this] { send(next, at, request, tries + 1); });
       });
 }
 
@@ -211,7 +230,8 @@ void Across::look_up_all(std::size_t region) {
 void Across::note_outputs(std::size_t region, const Judge& judge) {
   const std::lock_guard lock(mutex_);
   record_.tapes.resize(regions_.size());
-  for (DestinationId id = 0; id < regions_[region].destinations.size(); ++id) record_.tapes[region].push_back(judge.tape(id));
+  for (DestinationId id = 0; id < regions_[region].destinations.size(); ++id)
+    record_.tapes[region].push_back(judge.tape(id));
 }
 
 }  // namespace fabric::lab

@@ -16,7 +16,8 @@ constexpr Nanos kLongestSalvo = 400ms;  // with no fault, from its sending or un
 
 class AcrossCheck {
  public:
-  AcrossCheck(std::span<const Plant> regions, const AcrossRecord& record) : regions_(regions), record_(record) {}
+  AcrossCheck(std::span<const Plant> regions, const AcrossRecord& record)
+      : regions_(regions), record_(record) {}
 
   void check(const AcrossSalvo& salvo) {
     const auto is_look_up = [](const AcrossSalvo::Answer& each) { return each.method == "GET"; };
@@ -34,12 +35,21 @@ class AcrossCheck {
 
   boost::json::object report() {
     boost::json::object all{{"salvos", record_.salvos.size()}};
-    for (const char* key : {"accepted", "rejected", "split", "left_out", "cancelled", "replaced"}) all[key] = counts_[key];
+    for (const char* key : {"accepted", "rejected", "split", "left_out", "cancelled", "replaced"})
+      all[key] = counts_[key];
     for (const char* key : {"any", "all", "any_far", "all_far", "troubled"}) {
       std::vector<double>& times = times_[key];
       std::ranges::sort(times);
-      const auto at = [&](double share) { return times.empty() ? 0 : times[static_cast<std::size_t>(std::ceil(share * static_cast<double>(times.size()))) - 1]; };
-      all[key] = {{"count", times.size()}, {"p50", std::llround(at(0.5))}, {"p99", std::llround(at(0.99))}, {"max", std::llround(at(1))}};
+      const auto at = [&](double share) {
+        return times.empty()
+                   ? 0
+                   : times[static_cast<std::size_t>(std::ceil(share * static_cast<double>(times.size()))) -
+                           1];
+      };
+      all[key] = {{"count", times.size()},
+                  {"p50", std::llround(at(0.5))},
+                  {"p99", std::llround(at(0.99))},
+                  {"max", std::llround(at(1))}};
     }
     all["violations"] = violations_;
     return all;
@@ -68,17 +78,23 @@ class AcrossCheck {
       if (answer.method == "PART") continue;
       const bool is_verdict = answer.status / 100 == 2 && answer.method != "DELETE";
       if (is_verdict && field(answer.body, "outcome") != field(last.body, "outcome"))
-        accuse(salvo, "P1", "contradiction", fmt::format("{}, and later {}", serialize(answer.body), serialize(last.body)));
+        accuse(salvo, "P1", "contradiction",
+               fmt::format("{}, and later {}", serialize(answer.body), serialize(last.body)));
       if (!field(answer.body, "frame").is_null() && !field(last.body, "frame").is_null() &&
           field(answer.body, "frame") != field(last.body, "frame"))
         accuse(salvo, "P1", "contradiction", "two answers named different frames");
-      if (answer.status == 404 && last.status != 404 && answer.sent > record_.begin + salvo.at + kLongestSalvo &&
-          std::ranges::none_of(salvo.answers, [&](const auto& each) { return each.method == "POST" && each.answered > answer.sent; }))
+      if (answer.status == 404 && last.status != 404 &&
+          answer.sent > record_.begin + salvo.at + kLongestSalvo &&
+          std::ranges::none_of(salvo.answers, [&](const auto& each) {
+            return each.method == "POST" && each.answered > answer.sent;
+          }))
         accuse(salvo, "P1", "contradiction", "its id was called unknown, and it is on record");
       const auto is_stopped = [](const boost::json::value& route) {
-        return field(route, "state") == "cancelled" || field(route, "state") == "rejected" || field(route, "replaced") == true;
+        return field(route, "state") == "cancelled" || field(route, "state") == "rejected" ||
+               field(route, "replaced") == true;
       };
-      if (answer.method == "DELETE" && answer.status == 200 && !std::ranges::all_of(reading::items(field(last.body, "routes")), is_stopped))
+      if (answer.method == "DELETE" && answer.status == 200 &&
+          !std::ranges::all_of(reading::items(field(last.body, "routes")), is_stopped))
         accuse(salvo, "P2", "cancel_undone", "a cancel was granted, and yet " + serialize(last.body));
     }
   }
@@ -91,15 +107,18 @@ class AcrossCheck {
       });
     };
     std::ptrdiff_t in_parts = 0;
-    for (const AcrossSalvo::Answer& answer : salvo.answers) in_parts += answer.method == "PART" ? accepted_in(answer.body) : 0;
+    for (const AcrossSalvo::Answer& answer : salvo.answers)
+      in_parts += answer.method == "PART" ? accepted_in(answer.body) : 0;
     if (in_parts != accepted_in(whole))
-      accuse(salvo, "P1", "contradiction", fmt::format("its regions have accepted {} routes: {}", in_parts, serialize(whole)));
+      accuse(salvo, "P1", "contradiction",
+             fmt::format("its regions have accepted {} routes: {}", in_parts, serialize(whole)));
   }
 
   // The home's loss of one replica excuses nothing elsewhere, and nor does any other region's.
   bool may_part(const AcrossSalvo& salvo, std::size_t region) const {
     const std::size_t home = salvo.routes.front().region;
-    const bool needs_others = std::ranges::any_of(salvo.routes, [&](const auto& route) { return route.region == region && is_far(route); });
+    const bool needs_others = std::ranges::any_of(
+        salvo.routes, [&](const auto& route) { return route.region == region && is_far(route); });
     return is_troubled(salvo, [&](const Mishap& each) {
       return each.kind == Mishap::Kind::stated || each.region == region ||
              (each.kind == Mishap::Kind::partition && (each.region == home || needs_others));
@@ -117,7 +136,9 @@ class AcrossCheck {
     const Tape& tape = record_.tapes[route.region][route.destination];
     const FrameSpan* run = tape.known_from(frame);
     if (run == nullptr || run->frame > frame) return std::nullopt;
-    const auto is_its = [&](FlowId flow) { return plant.has_flow(flow) && plant.flow_sources[flow] == route.source; };
+    const auto is_its = [&](FlowId flow) {
+      return plant.has_flow(flow) && plant.flow_sources[flow] == route.source;
+    };
     return std::ranges::any_of(tape.route(*run), is_its) ? std::optional(tape.due(frame)) : std::nullopt;
   }
 
@@ -140,13 +161,19 @@ class AcrossCheck {
       if (text(field(routes[i], "destination")) != destination.name) {
         accuse(salvo, "P1", "contradiction", "its routes are not in the request's order");
       } else if (state != "accepted") {
-        (state == "cancelled" ? fates.cancelled : state == "failed" ? fates.late : fates.refused).push_back(route.region);
+        (state == "cancelled" ? fates.cancelled
+         : state == "failed"  ? fates.late
+                              : fates.refused)
+            .push_back(route.region);
       } else if (field(routes[i], "replaced") == true) {
         ++counts_["replaced"];
       } else if (field(routes[i], "renamed") == true) {
         fates.late.push_back(route.region);
-      } else if (const auto shown = shown_on(route, frame); !shown || frame != first_due(destination, named).value) {
-        accuse(salvo, "P2", "split", fmt::format("{} did not show it on the salvo's frame: {}", destination.name, serialize(routes[i])));
+      } else if (const auto shown = shown_on(route, frame);
+                 !shown || frame != first_due(destination, named).value) {
+        accuse(salvo, "P2", "split",
+               fmt::format("{} did not show it on the salvo's frame: {}", destination.name,
+                           serialize(routes[i])));
       } else {
         ++fates.on_time;
         fates.last = std::max(fates.last, *shown);
@@ -175,7 +202,8 @@ class AcrossCheck {
       accuse(salvo, "P2", "split", "a cancel stopped only part of it: " + serialize(body));
     if (salvo.notice || salvo.cancel_after || fates.on_time == 0) return;
     const bool fetches = std::ranges::any_of(salvo.routes, [&](const auto& route) { return is_far(route); });
-    times_[is_calm ? fmt::format("{}{}", salvo.requires_all ? "all" : "any", fetches ? "_far" : "") : "troubled"]
+    times_[is_calm ? fmt::format("{}{}", salvo.requires_all ? "all" : "any", fetches ? "_far" : "")
+                   : "troubled"]
         .push_back(std::ceil(to_seconds(fates.last - record_.begin - salvo.at) * 1e3));
   }
 

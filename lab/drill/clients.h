@@ -36,7 +36,9 @@ class Clients {
                               const OnResponse& done);
 
   // For a request that another client has sent on this region's behalf.
-  void note_unanswered(const web::Request& request, TrueTime due) { record(plant_.replicas[0], request, due, {}); }
+  void note_unanswered(const web::Request& request, TrueTime due) {
+    record(plant_.replicas[0], request, due, {});
+  }
 
   void add_fault(const Fault& fault);  // for the operators' paths
 

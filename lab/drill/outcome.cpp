@@ -37,9 +37,11 @@ std::string describe_miss(const boost::json::value& figures, const Limit& limit)
 
 }  // namespace
 
-void check_limits(std::span<const Limit> limits, const boost::json::value& figures, boost::json::object& report) {
+void check_limits(std::span<const Limit> limits, const boost::json::value& figures,
+                  boost::json::object& report) {
   for (const Limit& limit : limits) {
-    if (!holds(figures, limit)) add_violation(report, {"drill", "limit", limit.field, 0, describe_miss(figures, limit)});
+    if (!holds(figures, limit))
+      add_violation(report, {"drill", "limit", limit.field, 0, describe_miss(figures, limit)});
   }
 }
 

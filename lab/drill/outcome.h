@@ -16,7 +16,8 @@ enum class Leeway : std::uint8_t {
 };
 
 // For a part of a report that the host is given no leeway in.
-void check_limits(std::span<const Limit> limits, const boost::json::value& figures, boost::json::object& report);
+void check_limits(std::span<const Limit> limits, const boost::json::value& figures,
+                  boost::json::object& report);
 
 // Checks the limits, and adds `doubts` and `outcome`: "passed", "failed" or "inconclusive".
 void conclude(const Drill& drill, Leeway leeway, boost::json::object& report);

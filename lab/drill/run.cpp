@@ -327,7 +327,8 @@ std::string summarise_floors(const boost::json::value& over) {
 std::string summarise_across(boost::json::object across) {
   const boost::json::array violations = across.at("violations").as_array();
   across.erase("violations");
-  std::string text = fmt::format("across regions: {}\n  {}\n", violations.empty() ? "passed" : "FAILED", serialize(across));
+  std::string text =
+      fmt::format("across regions: {}\n  {}\n", violations.empty() ? "passed" : "FAILED", serialize(across));
   for (std::size_t i = 0; i < std::min(violations.size(), kViolationsShown); ++i)
     text += "  " + describe_violation(violations[i]) + "\n";
   return text;

@@ -10,7 +10,8 @@ class Across;
 
 // Simulates, unless `real` is given. Returns the report, whose `outcome` says whether the drill passed.
 boost::json::object run_drill(const Plant& plant, const Drill& drill,
-                              const std::optional<RealOptions>& real = {}, Company* company = nullptr, Across* across = nullptr);
+                              const std::optional<RealOptions>& real = {}, Company* company = nullptr,
+                              Across* across = nullptr);
 
 // A few lines for a person.
 std::string summarise(const boost::json::object& report);

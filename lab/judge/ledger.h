@@ -59,7 +59,7 @@ struct Salvo {
   bool overrides = false;
   bool requires_all = false;
   bool saved = false;        // it was fired by name, so it passes a lock that it would not change
-  bool is_part = false;  // of a salvo across regions, whose time and refusals are judged across them all
+  bool is_part = false;      // of a salvo across regions, whose time and refusals are judged across them all
   bool undoes_last = false;  // an undo that named no salvo
   bool id_disputed = false;  // it was also sent with other contents
 

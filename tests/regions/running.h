@@ -88,8 +88,9 @@ class Running : public testing::Test {
     const TrueTime asked = world->now();
     const auto answer = std::make_shared<std::optional<Answer>>();
     world->request(id, request, [=, world = world](const std::optional<web::Response>& response) {
-      *answer =
-          response ? Answer{response->status, json::parse(response->body), world->now() - asked, response->headers} : Answer{};
+      *answer = response ? Answer{response->status, json::parse(response->body), world->now() - asked,
+                                  response->headers}
+                         : Answer{};
     });
     return answer;
   }

@@ -12,18 +12,23 @@ class Across : public Running {
     std::vector<std::string> routes;
     routes.reserve(regions.size());
     for (const std::string& region : regions)
-      routes.push_back(fmt::format(R"({{"destination": "{0}-mon1", "source": "{0}-cam{1}"}})", region, camera));
+      routes.push_back(
+          fmt::format(R"({{"destination": "{0}-mon1", "source": "{0}-cam{1}"}})", region, camera));
     return {"POST", "/api/v1/salvos",
             fmt::format(R"({{"id": "{}", {} "routes": [{}]}})", id, more, fmt::join(routes, ","))};
   }
 
   static web::Request lock(const char* destinations) {
-    return {"POST", "/api/v1/locks", fmt::format(R"({{"destinations": [{}], "reason": "on air"}})", destinations), {{"from", "bo"}}};
+    return {"POST",
+            "/api/v1/locks",
+            fmt::format(R"({{"destinations": [{}], "reason": "on air"}})", destinations),
+            {{"from", "bo"}}};
   }
 
   std::string cue_in(Nanos time, const char* require = "any") const {
     const PlantTime due{(worlds_[0].now() + time).time_since_epoch()};
-    return fmt::format(R"("frame": {}, "require": "{}",)", frame_at(due, plants_[0].house_rate).value, require);
+    return fmt::format(R"("frame": {}, "require": "{}",)", frame_at(due, plants_[0].house_rate).value,
+                       require);
   }
 
   // The number of the camera that each region's first monitor plays, as in "222" for east, west and north.
@@ -36,7 +41,9 @@ class Across : public Running {
     return numbers;
   }
 
-  Answer look_up(const std::string& id, const char* via = "west-reg2") { return ask(via, {"GET", "/api/v1/salvos/" + id}); }
+  Answer look_up(const std::string& id, const char* via = "west-reg2") {
+    return ask(via, {"GET", "/api/v1/salvos/" + id});
+  }
 
   void expect_one_frame(const std::string& id) {
     const Answer found = ask("north-reg", {"GET", "/api/v1/history/" + id});
@@ -200,7 +207,8 @@ TEST_F(Across, ACancelStopsEveryRegionOrNone) {
     const std::string id = std::to_string(after.count());
     const Awaited taken = send("west-reg1", salvo(id, camera % 6 + 1, cue_in(800ms)));
     run(after);
-    const Answer cancelled = ask(after % 2ms == 0ms ? "north-reg" : "east-reg2", {"DELETE", "/api/v1/salvos/" + id});
+    const Answer cancelled =
+        ask(after % 2ms == 0ms ? "north-reg" : "east-reg2", {"DELETE", "/api/v1/salvos/" + id});
     const bool is_stopped = cancelled.status == 200 || await(taken).text("/outcome") == "rejected";
     run(2s);
     if (!is_stopped) camera = camera % 6 + 1;
@@ -229,16 +237,19 @@ TEST_F(Across, ALockStopsAllOfOneThatRequiresAllOrNoneOfIt) {
   for (const bool is_cue : {false, true}) {
     for (Nanos after = 0ms; after < (is_cue ? 700ms : 160ms); after += is_cue ? 70ms : 20ms) {
       const std::string id = fmt::format("{}{}", is_cue, after.count());
-      const Awaited taken = send("west-reg1", salvo(id, camera % 6 + 1, is_cue ? cue_in(700ms, "all") : kAll));
+      const Awaited taken =
+          send("west-reg1", salvo(id, camera % 6 + 1, is_cue ? cue_in(700ms, "all") : kAll));
       run(after);
-      const char* destination = after % 4ms == 0ms && after % 40ms != 0ms ? R"("east-mon1")" : R"("north-mon1")";
+      const char* destination =
+          after % 4ms == 0ms && after % 40ms != 0ms ? R"("east-mon1")" : R"("north-mon1")";
       ASSERT_EQ(ask(destination[1] == 'e' ? "east-reg1" : "north-reg", lock(destination)).status, 201);
       run(2s);
       const std::string now = cameras();
       EXPECT_EQ(now, std::string(3, now[0])) << id << await(taken).body;
       seen.insert(fmt::format("{} {}", is_cue, now[0] - '0' == camera));
       camera = now[0] - '0';
-      ask("west-reg1", {"POST", "/api/v1/unlock", R"({"destinations": ["east-mon1", "north-mon1"]})", {{"from", "bo"}}});
+      ask("west-reg1",
+          {"POST", "/api/v1/unlock", R"({"destinations": ["east-mon1", "north-mon1"]})", {{"from", "bo"}}});
     }
   }
   EXPECT_EQ(seen.size(), 4);
@@ -266,8 +277,11 @@ TEST_F(Across, ItIsUndoneAsOne) {
   for (const char* region : {"*", "north"}) {
     ASSERT_EQ(ask("west-reg1", salvo(region + std::string("1"), 2)).status, 201);
     run(1s);
-    EXPECT_THAT(ask("west-reg1", in("west", {"POST", "/api/v1/undo", "{}"})).text("/reason"), HasSubstr("spans regions"));
-    const Answer undone = ask("west-reg2", in(region, {"POST", "/api/v1/undo", fmt::format(R"({{"id": "{0}2", "salvo": "{0}1"}})", region)}));
+    EXPECT_THAT(ask("west-reg1", in("west", {"POST", "/api/v1/undo", "{}"})).text("/reason"),
+                HasSubstr("spans regions"));
+    const Answer undone = ask(
+        "west-reg2",
+        in(region, {"POST", "/api/v1/undo", fmt::format(R"({{"id": "{0}2", "salvo": "{0}1"}})", region)}));
     EXPECT_EQ(undone.status, 201) << undone.body;
     run(1s);
     EXPECT_EQ(cameras(), "111");

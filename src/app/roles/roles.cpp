@@ -88,7 +88,9 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
               if (add_routes) add_routes(router, edition);
             });
         web::Handler own = api::make_handler(std::move(routes), edition);
-        return edition.region && own_front ? regions::for_whole_plant(*own_front, self, other_regions, std::move(own)) : own;
+        return edition.region && own_front
+                   ? regions::for_whole_plant(*own_front, self, other_regions, std::move(own))
+                   : own;
       };
   role.web = nmos::mount([&registrar = replica.registrar()] { return nmos::registry_routes(registrar); },
                          plant, per_edition(*role.editions, options.web_context, make));

@@ -28,8 +28,8 @@ std::string check_request(const SalvoRequest& request, bool cancel) {
   if (std::ranges::any_of(request.settings, too_long)) {
     return fmt::format("a setting must fit in {} bytes", kMaxSettingBytes);
   }
-  const bool empty =
-      request.routes.empty() && request.settings.empty() && verb_of(request.intent) == Verb::take && !request.span;
+  const bool empty = request.routes.empty() && request.settings.empty() &&
+                     verb_of(request.intent) == Verb::take && !request.span;
   if (!cancel && (empty || request.routes.size() > kMaxSalvoRoutes)) {
     return fmt::format("a salvo must have 1 to {} routes", kMaxSalvoRoutes);
   }

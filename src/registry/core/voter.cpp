@@ -86,7 +86,8 @@ std::optional<Wait> Voter::hold(const ForwardedRequest& ask, Nanos waited) {
   Hold& hold = holds_[key] = {request, std::move(plan), {}, context_.steady(), SteadyTime::max()};
   for (const RouteResult& route : hold.plan.result.routes) {
     hold.armed.routes.push_back(route.state == TakeState::accepted);
-    if (hold.armed.routes.back()) hold.armed.unready.insert(context_.plant.destinations[route.destination].node);
+    if (hold.armed.routes.back())
+      hold.armed.unready.insert(context_.plant.destinations[route.destination].node);
   }
   // A cue that is further off fetches its own media. Its nodes are not asked, as within one region.
   if (request->frame && hold.plan.result.time > context_.time() + kHoldFor) hold.armed.unready.clear();
@@ -233,7 +234,7 @@ Plan Voter::plan_part(SalvoRequest& request, const pb::Span& span, const std::op
     RouteResult& route = plan.result.routes[place];
     route.state = TakeState::replaced;
     route.frame = first_due(context_.plant.destinations[route.destination],
- frame_start(decode_frame(span.frame()), context_.plant.house_rate));
+                            frame_start(decode_frame(span.frame()), context_.plant.house_rate));
   }
   return plan;
 }
@@ -243,7 +244,8 @@ std::optional<Wait> Voter::propose_part(ForwardedRequest forwarded) {
   const Rate house = context_.plant.house_rate;
   pb::Span span = *forwarded.request->span;
   if (!follow_earlier(span))  // with no claim on its destinations
-    return Wait{Awaits::entry, std::make_shared<const SalvoRequest>(SalvoRequest{.id = forwarded.request->id})};
+    return Wait{Awaits::entry,
+                std::make_shared<const SalvoRequest>(SalvoRequest{.id = forwarded.request->id})};
   const auto request = std::make_shared<SalvoRequest>(*resolve(context_, under_way_, forwarded.request));
   if (proposals_.any_plan([&](const Plan& each) {
         return (each.result.span || each.result.asked > decode_time(span.since())) &&
@@ -276,9 +278,11 @@ std::optional<Wait> Voter::propose_part(ForwardedRequest forwarded) {
     if (span.step() == pb::Span::DECIDE) span.set_frame(plan.result.frame.value);
     if (span.step() == pb::Span::TELL) mark_as_late(plan.result, decode_frame(span.frame()), house);
   }
-  if (span.step() == pb::Span::DECIDE && request->require_all && plan.result.outcome != Outcome::accepted && span.refusal().empty()) {
+  if (span.step() == pb::Span::DECIDE && request->require_all && plan.result.outcome != Outcome::accepted &&
+      span.refusal().empty()) {
     span.set_refusal(plan.result.reason);
-    for (int i = 0; span.parts_size() > 0 && i < span.parts(0).routes_size() && i < std::ssize(plan.result.routes); ++i)
+    for (int i = 0;
+         span.parts_size() > 0 && i < span.parts(0).routes_size() && i < std::ssize(plan.result.routes); ++i)
       span.mutable_parts(0)->mutable_routes(i)->set_refusal(plan.result.routes[i].reason);
   }
   plan.result.asked = decode_time(span.asked());
@@ -295,9 +299,16 @@ std::optional<Wait> Voter::propose_part(ForwardedRequest forwarded) {
 
 void Voter::promise(const SalvoResult& part, bool is_logged) {
   const pb::Span& span = *part.span;
-  const Promise& made = promises_[digest(part.id)] = {
-      accepted_in(part), decode_time(span.asked()), decode_time(span.since()), span.via(), span.home(), span.at_once(),
-      part.require_all,  is_logged,                 is_logged ? part.time : decode_time(span.since()) + kHoldFor};
+  const Promise& made =
+      promises_[digest(part.id)] = {accepted_in(part),
+                                    decode_time(span.asked()),
+                                    decode_time(span.since()),
+                                    span.via(),
+                                    span.home(),
+                                    span.at_once(),
+                                    part.require_all,
+                                    is_logged,
+                                    is_logged ? part.time : decode_time(span.since()) + kHoldFor};
   // Takes that are asked for from now on go after it.
   if (is_logged && span.at_once()) frames_.note_picked(made.destinations, part.time);
 }
@@ -357,9 +368,8 @@ void Voter::forget() {
 void Voter::release(SalvoKey key) {
   const auto hold = holds_.extract(key);
   if (!hold) return;
-  for_each_flow(*hold.mapped().request, hold.mapped().plan.result, [&](DestinationId id, FlowId flow) {
-    context_.reservations.adopt(id, whole_flow(flow));
-  });
+  for_each_flow(*hold.mapped().request, hold.mapped().plan.result,
+                [&](DestinationId id, FlowId flow) { context_.reservations.adopt(id, whole_flow(flow)); });
 }
 
 }  // namespace fabric::registry

@@ -17,7 +17,8 @@ class LaterTakes {
     const Timeline& timeline = context_.state.timeline(route.destination);
     std::string id;
     const auto strike = [&](const SalvoResult& later, std::size_t level) {
-      if (level < route.flows.size() && std::exchange(route.flows[level], kKeepFlow) != kKeepFlow) id = later.id;
+      if (level < route.flows.size() && std::exchange(route.flows[level], kKeepFlow) != kKeepFlow)
+        id = later.id;
     };
     for (const Take& take : timeline.takes) {
       const SalvoResult* salvo = if_later(take.key);
@@ -45,8 +46,9 @@ class LaterTakes {
     const auto record = context_.state.history().record(key);
     if (!record) return nullptr;
     const SalvoResult& salvo = record->result;
-    const bool is_later = salvo.span ? std::pair(salvo.time, salvo.span->asked()) > std::pair(cut_, span_.asked())
-                                     : salvo.time > cut_ || (span_.at_once() && salvo.asked > decode_time(span_.since()));
+    const bool is_later =
+        salvo.span ? std::pair(salvo.time, salvo.span->asked()) > std::pair(cut_, span_.asked())
+                   : salvo.time > cut_ || (span_.at_once() && salvo.asked > decode_time(span_.since()));
     return is_later ? &salvo : nullptr;
   }
 
@@ -57,7 +59,8 @@ class LaterTakes {
 
 }  // namespace
 
-std::vector<std::size_t> yield_to_later_takes(const Context& context, const pb::Span& span, SalvoRequest& part) {
+std::vector<std::size_t> yield_to_later_takes(const Context& context, const pb::Span& span,
+                                              SalvoRequest& part) {
   const LaterTakes later(context, span);
   std::vector<std::size_t> replaced;
   for (RouteRequest& route : part.routes) {

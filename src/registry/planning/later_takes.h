@@ -9,7 +9,8 @@ namespace fabric::registry {
 
 // Takes out of the part each level that a later take has set. Returns the places of the routes that are then
 // left with none, which it refuses.
-std::vector<std::size_t> yield_to_later_takes(const Context& context, const pb::Span& span, SalvoRequest& part);
+std::vector<std::size_t> yield_to_later_takes(const Context& context, const pb::Span& span,
+                                              SalvoRequest& part);
 
 // Whether a take for one of its destinations, asked for by `since`, still awaits its pick.
 bool follows_open_take(const Context& context, const SalvoRequest& part, PlantTime since);

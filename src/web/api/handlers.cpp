@@ -62,8 +62,7 @@ void add_takes(Router& router, const char* path, const routing::Requests& reques
 void add_changes(Router& router, const routing::Requests& requests, const GetNames& names) {
   add_takes(router, "/api/v1/salvos", requests, names);
   router.add({"DELETE", "/api/v1/salvos/{id}"}, [requests, names](const Call& call, web::Reply reply) {
-    requests.cancel(read_cancel(call),
-                    answer_as(SalvoVerb::cancel, names, std::move(reply)));
+    requests.cancel(read_cancel(call), answer_as(SalvoVerb::cancel, names, std::move(reply)));
   });
 }
 

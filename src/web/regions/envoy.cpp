@@ -32,11 +32,16 @@ struct Envoy::Errand {
 };
 
 Envoy::Envoy(std::shared_ptr<const Region> region, Transport transport)
-    : region_(std::move(region)), transport_(std::move(transport)), favourites_(region_->all.size()), silent_(region_->all.size()), sought_(region_->all.size()) {}
+    : region_(std::move(region)),
+      transport_(std::move(transport)),
+      favourites_(region_->all.size()),
+      silent_(region_->all.size()),
+      sought_(region_->all.size()) {}
 
 web::Request Envoy::as_passed_on(RegionNumber to, web::Request request) const {
   web::Request passed{request.method, request.target, std::move(request.body)};
-  for (const char* name : {"content-type", "accept", "fabric-sent", "fabric-deadline", api::kCancelledHeader, api::kCheckedHeader}) {
+  for (const char* name : {"content-type", "accept", "fabric-sent", "fabric-deadline", api::kCancelledHeader,
+                           api::kCheckedHeader}) {
     if (const auto found = request.headers.find(name); found != request.headers.end())
       passed.headers.insert(*found);
   }
@@ -54,7 +59,8 @@ web::Request Envoy::as_passed_on(RegionNumber to, web::Request request) const {
   return passed;
 }
 
-void Envoy::ask(RegionNumber to, std::size_t replica, const web::Request& request, Nanos silence, Transport::Done done) {
+void Envoy::ask(RegionNumber to, std::size_t replica, const web::Request& request, Nanos silence,
+                Transport::Done done) {
   transport_.send(to, replica, request, std::chrono::ceil<std::chrono::milliseconds>(silence),
                   [self = shared_from_this(), to, done = std::move(done)](http::Result result) {
                     if (result.response) self->silent_[to] = false;
@@ -74,15 +80,19 @@ Nanos Envoy::unless_silent(RegionNumber region, Nanos patience) {
 void Envoy::send(RegionNumber to, web::Request request, bool repeatable, Transport::Done done) {
   // A look-up of an id that is not on record is slow to answer, so it keeps its full time.
   if (request.method == "GET" && silent_[to]) {
-    const bool seeks = request.target.starts_with("/api/v1/salvos/") || request.target.starts_with("/api/v1/history/");
-    return send_to_all(to, std::move(request), seeks ? kReadSilence : unless_silent(to, kReadSilence), std::move(done));
+    const bool seeks =
+        request.target.starts_with("/api/v1/salvos/") || request.target.starts_with("/api/v1/history/");
+    return send_to_all(to, std::move(request), seeks ? kReadSilence : unless_silent(to, kReadSilence),
+                       std::move(done));
   }
   try_next(std::make_shared<Errand>(
       Errand{to, as_passed_on(to, std::move(request)), repeatable, std::move(done), favourites_[to]}));
 }
 
-void Envoy::send_to(RegionNumber to, std::size_t replica, web::Request request, Nanos silence, Transport::Done done) {
-  ask(to, replica % region_->all[to].replicas.size(), as_passed_on(to, std::move(request)), silence, std::move(done));
+void Envoy::send_to(RegionNumber to, std::size_t replica, web::Request request, Nanos silence,
+                    Transport::Done done) {
+  ask(to, replica % region_->all[to].replicas.size(), as_passed_on(to, std::move(request)), silence,
+      std::move(done));
 }
 
 void Envoy::send_to_all(RegionNumber to, web::Request request, Nanos silence, Transport::Done done) {
@@ -99,7 +109,8 @@ void Envoy::send_to_all(RegionNumber to, web::Request request, Nanos silence, Tr
   const std::size_t count = region_->all[to].replicas.size();
   const Note note = gather(count, choose, settles);
   const web::Request passed = as_passed_on(to, std::move(request));
-  for (std::size_t replica = 0; replica < count; ++replica) ask(to, replica, passed, silence, std::bind_front(note, replica));
+  for (std::size_t replica = 0; replica < count; ++replica)
+    ask(to, replica, passed, silence, std::bind_front(note, replica));
 }
 
 void Envoy::try_next(const std::shared_ptr<Errand>& errand) {

@@ -34,7 +34,8 @@ class Envoy : public std::enable_shared_from_this<Envoy> {
 
   // For one that may be repeated. The first final answer is the result.
   void send_to_all(RegionNumber to, web::Request request, Nanos silence, Transport::Done done);
-  void send_to(RegionNumber to, std::size_t replica, web::Request request, Nanos silence, Transport::Done done);
+  void send_to(RegionNumber to, std::size_t replica, web::Request request, Nanos silence,
+               Transport::Done done);
 
   // What can do without a region waits only briefly for one that was silent when it was last asked.
   Nanos unless_silent(RegionNumber region, Nanos patience);
@@ -44,7 +45,8 @@ class Envoy : public std::enable_shared_from_this<Envoy> {
  private:
   struct Errand;
   web::Request as_passed_on(RegionNumber to, web::Request request) const;
-  void ask(RegionNumber to, std::size_t replica, const web::Request& request, Nanos silence, Transport::Done done);
+  void ask(RegionNumber to, std::size_t replica, const web::Request& request, Nanos silence,
+           Transport::Done done);
   void try_next(const std::shared_ptr<Errand>& errand);
 
   std::shared_ptr<const Region> region_;

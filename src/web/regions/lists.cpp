@@ -26,8 +26,8 @@ std::shared_ptr<const Outline> StaleRows::outline_of(RegionNumber region) {
   std::unique_lock lock(mutex_);
   if (const auto kept = outlines_.find(region); kept != outlines_.end()) return kept->second;
   lock.unlock();
-  const auto outline =
-      std::make_shared<const Outline>(outline_of_region(plant_.edition.text, plant_.region->all[region].name));
+  const auto outline = std::make_shared<const Outline>(
+      outline_of_region(plant_.edition.text, plant_.region->all[region].name));
   lock.lock();
   if (outlines_.size() < kMostOutlines) outlines_[region] = outline;
   return outline;
@@ -38,7 +38,8 @@ void StaleRows::forget(RegionNumber region) {
   outlines_.erase(region);
 }
 
-void StaleRows::write(api::JsonText& json, RegionNumber region, Listed listed, const api::Call& call, const std::string& reason) {
+void StaleRows::write(api::JsonText& json, RegionNumber region, Listed listed, const api::Call& call,
+                      const std::string& reason) {
   const auto patterns = [&](std::string_view key) {
     return call.find(key) ? split_patterns(*call.find(key)) : Patterns();
   };
@@ -79,7 +80,8 @@ void StaleRows::write(api::JsonText& json, RegionNumber region, Listed listed, c
   }
 }
 
-web::Response StaleRows::join(Listed listed, const api::Call& call, web::Response own, const Answers& answers) try {
+web::Response StaleRows::join(Listed listed, const api::Call& call, web::Response own,
+                              const Answers& answers) try {
   if (own.status != 200) return own;
   api::JsonText json;
   json.open('[');

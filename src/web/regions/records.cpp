@@ -59,7 +59,8 @@ web::Response as_list(const Plant& plant, const Answers& answers, const Rows& ro
   if (list.status != 200) return list;
   std::vector<std::string> unreached;
   for (RegionNumber region = 0; region < answers.size(); ++region) {
-    if (region != plant.region->number && !is_whole(answers[region])) unreached.push_back(name_of(plant, region));
+    if (region != plant.region->number && !is_whole(answers[region]))
+      unreached.push_back(name_of(plant, region));
   }
   if (!unreached.empty()) list.headers[kUnreachedHeader] = fmt::to_string(fmt::join(unreached, ", "));
   list.headers.erase("fabric-revision");  // each region has its own
@@ -82,11 +83,13 @@ void add_part(json::value& all, json::value part) {
   if (text_at(part, "home") == text_at(part, "region")) std::swap(all, part);
   json::object& sum = all.as_object();
   if (text_at(part, "outcome") == "accepted" && text_at(all, "outcome") != "accepted") {
-    for (const char* key : {"outcome", "frame", "time", "time_ns", "timecode"}) sum[key] = part.as_object()[key];
+    for (const char* key : {"outcome", "frame", "time", "time_ns", "timecode"})
+      sum[key] = part.as_object()[key];
     for (const char* key : {"refusal", "reason"}) sum.erase(key);
   }
   for (const char* key : {"count", "renamed"}) sum[key] = number_at(all, key) + number_at(part, key);
-  if (const json::value& results = part.as_object()["results"]; results.is_object() && sum["results"].is_object()) {
+  if (const json::value& results = part.as_object()["results"];
+      results.is_object() && sum["results"].is_object()) {
     for (const auto& each : results.get_object()) {
       const std::int64_t count = number_at(sum["results"], each.key()) + number_at(results, each.key());
       sum["results"].get_object()[each.key()] = count;
@@ -104,7 +107,9 @@ Rows with_parts_joined(Rows rows) {
   std::map<std::pair<std::string, std::string>, std::size_t> places;
   for (json::value& row : rows) {
     const std::string home = text_at(row, "home");
-    const auto place = home.empty() ? joined.size() : places.try_emplace({home, text_at(row, "id")}, joined.size()).first->second;
+    const auto place = home.empty()
+                           ? joined.size()
+                           : places.try_emplace({home, text_at(row, "id")}, joined.size()).first->second;
     place == joined.size() ? joined.push_back(std::move(row)) : add_part(joined[place], std::move(row));
   }
   return joined;
@@ -143,8 +148,10 @@ web::Response join_as_run(const Plant& plant, const api::Call& call, const Answe
   std::int64_t gaps = 0;
   bool has_more = false;
   for (RegionNumber region = 0; region < answers.size(); ++region) {
-    const web::Headers headers = answers[region].response ? answers[region].response->headers : web::Headers();
-    gaps += is_whole(answers[region]) ? std::strtoll(header_of(headers, "fabric-gaps").c_str(), nullptr, 10) : 1;
+    const web::Headers headers =
+        answers[region].response ? answers[region].response->headers : web::Headers();
+    gaps +=
+        is_whole(answers[region]) ? std::strtoll(header_of(headers, "fabric-gaps").c_str(), nullptr, 10) : 1;
     if (header_of(headers, "fabric-more") != "true") continue;
     has_more = true;
     const auto oldest = std::find_if(rows.rbegin(), rows.rend(), [&](const json::value& row) {
@@ -157,8 +164,9 @@ web::Response join_as_run(const Plant& plant, const api::Call& call, const Answe
   });
   for (RegionNumber region = 0; region < answers.size(); ++region) {
     if (region == plant.region->number || is_whole(answers[region])) continue;
-    json::object note{{"salvo", ""}, {"who", ""}, {"action", "log"}, {"destination", ""}, {"time", "0:0"},
-                      {"local_time", ""}, {"result", "missing"}, {"region", name_of(plant, region)}};
+    json::object note{
+        {"salvo", ""},   {"who", ""},        {"action", "log"},     {"destination", ""},
+        {"time", "0:0"}, {"local_time", ""}, {"result", "missing"}, {"region", name_of(plant, region)}};
     for (const char* key : {"level", "from", "to", "frame"}) note[key] = nullptr;
     note["reason"] = "lines may be missing: " + out_of_reach(name_of(plant, region), answers[region]);
     rows.emplace_back(std::move(note));
@@ -189,11 +197,13 @@ web::Response join_one(const Plant& plant, const api::Call& /*call*/, const Answ
   }
   rows = with_parts_joined(std::move(rows));
   if (rows.size() > 1) {
-    return http::error_response(409, fmt::format(R"("{}" and "{}" each have one. Choose one: {})",
-                                                 text_at(rows[0], "region"), text_at(rows[1], "region"), kNameIt));
+    return http::error_response(
+        409, fmt::format(R"("{}" and "{}" each have one. Choose one: {})", text_at(rows[0], "region"),
+                         text_at(rows[1], "region"), kNameIt));
   }
   if (rows.empty() && doubt.empty()) return own_in(plant, answers);
-  if (rows.empty()) return http::error_response(503, "it may be in a region that cannot be reached: " + doubt);
+  if (rows.empty())
+    return http::error_response(503, "it may be in a region that cannot be reached: " + doubt);
   if (!doubt.empty()) found.headers[kUnreachedHeader] = doubt;
   found.headers[kRegionHeader] = text_at(rows[0], "region");
   found.body = json::serialize(rows[0]);
@@ -202,7 +212,8 @@ web::Response join_one(const Plant& plant, const api::Call& /*call*/, const Answ
 
 web::Response join_salvos(const Plant& plant, const api::Call& call, const Answers& answers) {
   std::vector<std::string> holders;
-  std::set<std::string> kinds;  // for a lock, an unlock or an acknowledgement, which each region logs by itself
+  std::set<std::string>
+      kinds;  // for a lock, an unlock or an acknowledgement, which each region logs by itself
   std::string doubt;
   json::array routes;
   const web::Response* worst = nullptr;  // of the holders' answers
@@ -219,18 +230,21 @@ web::Response join_salvos(const Plant& plant, const api::Call& call, const Answe
     }
     holders.push_back(name_of(plant, region));
     const std::string action = text_at(body, "action");
-    const bool is_shared = action == "lock" || action == "unlock" || action == "acknowledge" || body.contains("home");
+    const bool is_shared =
+        action == "lock" || action == "unlock" || action == "acknowledge" || body.contains("home");
     kinds.insert(is_shared ? action + text_at(body, "home") : holders.back() + " alone");
     routes.insert(routes.end(), own.begin(), own.end());
     if (worst == nullptr || answer->status > worst->status) worst = &*answer;
   }
   if (kinds.size() > 1 && call.request.method == "GET") {
-    return http::error_response(409, fmt::format(R"("{}" and "{}" each have a salvo with this id. Choose one: {})",
-                                                 holders[0], holders[1], kNameIt));
+    return http::error_response(
+        409, fmt::format(R"("{}" and "{}" each have a salvo with this id. Choose one: {})", holders[0],
+                         holders[1], kNameIt));
   }
   if (!doubt.empty()) {
     doubt += ". It may have a salvo with this id";
-    if (worst != nullptr) doubt += fmt::format(R"(. To ask only "{}", which has one, {})", holders[0], kNameIt);
+    if (worst != nullptr)
+      doubt += fmt::format(R"(. To ask only "{}", which has one, {})", holders[0], kNameIt);
     return with_routes(without_outcome(call.arguments.at("id"), true, doubt), routes);
   }
   if (worst == nullptr) return own_in(plant, answers);
@@ -271,10 +285,12 @@ web::Response join_changes(const Plant& plant, const api::Call& call, const Answ
   }
   web::Response own = own_in(plant, answers);
   if (failures.empty()) return done != nullptr ? as_answered(*done) : own;
-  const auto is_alike = [&](const http::Result& each) { return each.response && each.response->status == own.status; };
+  const auto is_alike = [&](const http::Result& each) {
+    return each.response && each.response->status == own.status;
+  };
   if (std::ranges::all_of(answers, is_alike)) return own;
-  return http::error_response(
-      504, fmt::format("it is not known to be done in every region, so repeat it: {}", fmt::join(failures, "; ")));
+  return http::error_response(504, fmt::format("it is not known to be done in every region, so repeat it: {}",
+                                               fmt::join(failures, "; ")));
 }
 
 }  // namespace fabric::regions

@@ -35,11 +35,12 @@ void Relay::pass_to(RegionNumber region, web::Request request, web::Reply reply)
   const std::string id = text_at(object_in(request.body), "id");
   const bool reads = request.method == "GET";
   const bool repeatable = reads || !id.empty() || request.method == "DELETE";
-  envoy->send(region, std::move(request), repeatable,
-              [name = name_of(region), id, reads, reply = std::move(reply)](http::Result result) {
-                reply(web::Ready{reads && !result.response ? http::error_response(503, out_of_reach(name, result))
-                                                           : answer_to_change(name, id, std::move(result))});
-              });
+  envoy->send(
+      region, std::move(request), repeatable,
+      [name = name_of(region), id, reads, reply = std::move(reply)](http::Result result) {
+        reply(web::Ready{reads && !result.response ? http::error_response(503, out_of_reach(name, result))
+                                                   : answer_to_change(name, id, std::move(result))});
+      });
 }
 
 void Relay::ask(RegionNumber region, const web::Request& request, Transport::Done done) const {

@@ -97,7 +97,8 @@ struct Tally {
                })) {
       too_late = reason;
     } else {
-      refusal = is_home ? reason : fmt::format("the region \"{}\" refused its part: {}", part.region(), reason);
+      refusal =
+          is_home ? reason : fmt::format("the region \"{}\" refused its part: {}", part.region(), reason);
     }
   }
 };
@@ -140,7 +141,8 @@ web::Response join_parts(const SalvoResult& decision, const Answers& answers, ap
   return routes.write(heading, status, plant);
 }
 
-web::Response join_dry_runs(const pb::Span& span, const std::vector<std::string>& bodies, const Plant& plant) {
+web::Response join_dry_runs(const pb::Span& span, const std::vector<std::string>& bodies,
+                            const Plant& plant) {
   SalvoResult heading = heading_of(std::make_shared<const pb::Span>(span), plant);
   if (!span.refusal().empty()) refuse(heading, span.refusal());
   Routes routes;

@@ -17,7 +17,8 @@ void Courier::carry(const std::shared_ptr<const SalvoResult>& record, bool stops
     if (to == member_->plant().region->number || to == member_->plant().region->all.size()) continue;
     const Errand errand{record->id, region};
     const auto [at, is_new] = errands_.try_emplace(errand, Message{record->span});
-    if (std::exchange(at->second.stops, at->second.stops || stops) != at->second.stops || is_new) send(errand);
+    if (std::exchange(at->second.stops, at->second.stops || stops) != at->second.stops || is_new)
+      send(errand);
   }
 }
 
@@ -48,7 +49,8 @@ void Courier::on_answer(LocalTime now, const Errand& errand, bool stopped, bool 
   const PlantTime cut = frame_start(decode_frame(span.frame()), member_->plant().house_rate);
   if (is_logged || std::max(cut, decode_time(span.asked())) + timing::kLatePart < member_->time(now))
     return void(errands_.erase(found));
-  const std::size_t replicas = member_->plant().region->all[member_->number_of(errand.second)].replicas.size();
+  const std::size_t replicas =
+      member_->plant().region->all[member_->number_of(errand.second)].replicas.size();
   const std::size_t tries = found->second.tries;
   if (tries < replicas) return send(errand);
   member_->front.registry.after(now, kCourierRest * (1 << std::min<std::size_t>(tries / replicas - 1, 4)),

@@ -36,7 +36,8 @@ void Home::serve(const pb::Span& message, const Respond& respond) {
     });
   }
   // So that no look-up calls its id unknown while the votes are out.
-  const web::Reply reply = front.expecting({.id = message.id()}, [respond](const auto& build) { respond(build()); });
+  const web::Reply reply =
+      front.expecting({.id = message.id()}, [respond](const auto& build) { respond(build()); });
   const auto poll = std::make_shared<Poll>(
       Poll{message, [reply](web::Response response) { reply(web::Ready{std::move(response)}); }});
   front.io.post(std::bind_front(&Home::gather_votes, self, poll));
@@ -49,10 +50,11 @@ void Home::gather_votes(const std::shared_ptr<Poll>& poll, LocalTime now) {
   for (int place = 0; place < poll->span.parts_size(); ++place) {
     member_->envoy->post([self = shared_from_this(), poll, place,
                           ask = message_for(poll->span, pb::Span::ASK, &poll->span.parts(place))] {
-      self->member_->send(ask.parts(0).region(), ask, timing::vote_wait(ask.require_all()),
-                          [self, poll, place](const http::Result& result) {
-                            self->member_->front.io.post(std::bind_front(&Home::on_vote, self, poll, place, result));
-                          });
+      self->member_->send(
+          ask.parts(0).region(), ask, timing::vote_wait(ask.require_all()),
+          [self, poll, place](const http::Result& result) {
+            self->member_->front.io.post(std::bind_front(&Home::on_vote, self, poll, place, result));
+          });
     });
   }
 }
@@ -73,7 +75,8 @@ void Home::on_vote(const std::shared_ptr<Poll>& poll, int place, const http::Res
     const Nanos way = std::clamp<Nanos>(
         std::max(decode_time(vote.heard()) - poll->began, member_->time(now) - decode_time(vote.sent())), 0ns,
         timing::kVoteWait);
-    span.set_lead(std::max(span.lead(), place == 0 ? vote.lead() : (way + timing::kWakeUp).count() + vote.lead()));
+    span.set_lead(
+        std::max(span.lead(), place == 0 ? vote.lead() : (way + timing::kWakeUp).count() + vote.lead()));
     span.set_frame(std::max(span.frame(), vote.frame()));
     span.mutable_after()->MergeFrom(vote.after());
     part.set_since(vote.since());
@@ -102,9 +105,10 @@ void Home::decide(const Poll& poll) try {
     if (is_in(part) || part.region() == span.home()) span.add_regions(part.region());
   }
   span.set_since(span.parts(0).since());
-  member_->front.service.submit(member_->request_of(span), [self = shared_from_this(), respond = poll.respond](const Record& record) {
-    self->answer(record, {}, api::SalvoVerb::submit, respond);
-  });
+  member_->front.service.submit(member_->request_of(span),
+                                [self = shared_from_this(), respond = poll.respond](const Record& record) {
+                                  self->answer(record, {}, api::SalvoVerb::submit, respond);
+                                });
 } catch (const api::BadRequest& error) {
   poll.respond(without_outcome(poll.span.id(), false, error.what()));
 }
@@ -114,42 +118,46 @@ void Home::cancel(const pb::Span& message, const Respond& respond) {
   SalvoRequest request{.id = message.id(), .who = message.canceller()};
   request.caller.token_hash = message.cancellers_token();
   request.span = std::make_shared<const pb::Span>(message);
-  member_->front.service.cancel(std::move(request), [self = shared_from_this(), message, respond](const Record& record) {
-    self->answer(record, message, api::SalvoVerb::cancel, respond);
-  });
+  member_->front.service.cancel(std::move(request),
+                                [self = shared_from_this(), message, respond](const Record& record) {
+                                  self->answer(record, message, api::SalvoVerb::cancel, respond);
+                                });
 }
 
-void Home::answer(const Record& record, const pb::Span& message, api::SalvoVerb verb, const Respond& respond) {
+void Home::answer(const Record& record, const pb::Span& message, api::SalvoVerb verb,
+                  const Respond& respond) {
   member_->front.io.post([=, self = shared_from_this()](LocalTime now) {
     const auto kept = self->member_->front.registry.wake(now).state.history().record(digest(record->id));
-    const bool is_stopped = kept && kept->result.span && stops_other_parts(kept->result, !kept->cancelled_by.empty());
+    const bool is_stopped =
+        kept && kept->result.span && stops_other_parts(kept->result, !kept->cancelled_by.empty());
     self->member_->envoy->post([=] { self->ask_parts(record, is_stopped, message, verb, respond); });
   });
 }
 
-void Home::ask_parts(const Record& record, bool is_stopped, const pb::Span& message, api::SalvoVerb verb, const Respond& respond) {
-    const std::shared_ptr<Member>& member = member_;
-    web::Response own = write_salvo(*record, verb, *member->front.names);
-    if (!record->span || record->span->parts().empty() || own.status == 403) return respond(std::move(own));
-    const pb::Span& span = *record->span;
-    const Note note = gather(span.parts_size(), [member, record, verb, respond](const Answers& answers) {
-      respond(join_parts(*record, answers, verb, member->plant()));
-    });
-    const bool cancels = verb == api::SalvoVerb::cancel;
-    for (int place = 1; place < span.parts_size(); ++place) {
-      const pb::Span::Part& part = span.parts(place);
-      if (!part.left_out().empty() || !span.refusal().empty()) {
-        note(place, {});
-        continue;
-      }
-      pb::Span sent = message_for(span, cancels ? pb::Span::STOP : pb::Span::TELL, &part);
-      if (is_stopped && !cancels) sent.set_refusal(kCalledOff);  // if it has yet to log its part
-      sent.set_cancelled(is_stopped ? 0 : message.cancelled());
-      sent.set_canceller(message.canceller());
-      sent.set_cancellers_token(message.cancellers_token());
-      member->send(part.region(), sent, cancels ? kStopPatience : kTellPatience, std::bind_front(note, place));
+void Home::ask_parts(const Record& record, bool is_stopped, const pb::Span& message, api::SalvoVerb verb,
+                     const Respond& respond) {
+  const std::shared_ptr<Member>& member = member_;
+  web::Response own = write_salvo(*record, verb, *member->front.names);
+  if (!record->span || record->span->parts().empty() || own.status == 403) return respond(std::move(own));
+  const pb::Span& span = *record->span;
+  const Note note = gather(span.parts_size(), [member, record, verb, respond](const Answers& answers) {
+    respond(join_parts(*record, answers, verb, member->plant()));
+  });
+  const bool cancels = verb == api::SalvoVerb::cancel;
+  for (int place = 1; place < span.parts_size(); ++place) {
+    const pb::Span::Part& part = span.parts(place);
+    if (!part.left_out().empty() || !span.refusal().empty()) {
+      note(place, {});
+      continue;
     }
-    note(0, {std::move(own)});
+    pb::Span sent = message_for(span, cancels ? pb::Span::STOP : pb::Span::TELL, &part);
+    if (is_stopped && !cancels) sent.set_refusal(kCalledOff);  // if it has yet to log its part
+    sent.set_cancelled(is_stopped ? 0 : message.cancelled());
+    sent.set_canceller(message.canceller());
+    sent.set_cancellers_token(message.cancellers_token());
+    member->send(part.region(), sent, cancels ? kStopPatience : kTellPatience, std::bind_front(note, place));
+  }
+  note(0, {std::move(own)});
 }
 
 }  // namespace fabric::regions

@@ -25,7 +25,8 @@ class Home : public std::enable_shared_from_this<Home> {
 
   // Has each region do `message`'s step, and joins what they say.
   void answer(const Record& record, const pb::Span& message, api::SalvoVerb verb, const Respond& respond);
-  void ask_parts(const Record& record, bool is_stopped, const pb::Span& message, api::SalvoVerb verb, const Respond& respond);
+  void ask_parts(const Record& record, bool is_stopped, const pb::Span& message, api::SalvoVerb verb,
+                 const Respond& respond);
 
   std::shared_ptr<Member> member_;
 };

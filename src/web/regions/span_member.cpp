@@ -20,8 +20,9 @@ pb::Vote vote_of(const SalvoResult& result, const api::Names& names) {
   }
   for (const RouteResult& route : result.routes) {
     pb::Span::Route& each = *vote.add_routes();
-    each.set_destination(route.destination == kNoDestination ? route.name
-                                                             : names.plant().destinations[route.destination].name);
+    each.set_destination(route.destination == kNoDestination
+                             ? route.name
+                             : names.plant().destinations[route.destination].name);
     if (route.state == TakeState::rejected) each.set_refusal(route.reason);
   }
   if (result.dry_run) vote.set_dry_run(write_salvo(result, api::SalvoVerb::submit, names).body);
@@ -55,7 +56,8 @@ void Member::send(const std::string& region, const pb::Span& message, Nanos pati
                   const Transport::Done& done) {
   const RegionNumber to = number_of(region);
   if (to == plant().region->all.size()) return done({.error = "it has left the plant"});
-  if (message.step() == pb::Span::ASK && !message.require_all()) patience = envoy->unless_silent(to, patience);
+  if (message.step() == pb::Span::ASK && !message.require_all())
+    patience = envoy->unless_silent(to, patience);
   if (to != plant().region->number) return envoy->send_to_all(to, as_request(message), patience, done);
   serve(message, [done](web::Response response) { done({std::move(response)}); });
 }
@@ -67,7 +69,8 @@ SalvoRequest Member::request_of(const pb::Span& message) const {
     request = message.undo() ? api::read_undo({{.body = part.body()}}, *front.names)
                              : api::read_salvo(part.body(), *front.names);
     // The others have cut without it, and its media has not been fetched.
-    for (std::size_t i = 0; !message.undo() && i < request.routes.size() && std::cmp_less(i, part.routes_size()); ++i) {
+    for (std::size_t i = 0;
+         !message.undo() && i < request.routes.size() && std::cmp_less(i, part.routes_size()); ++i) {
       if (const std::string& refusal = part.routes(static_cast<int>(i)).refusal(); !refusal.empty())
         request.routes[i].refusal = refusal;
     }

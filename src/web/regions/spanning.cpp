@@ -7,8 +7,8 @@
 #include "control/digest.h"
 #include "registry/planning/context.h"
 #include "routing/requests.h"
-#include "web/http/error.h"
 #include "web/api/field.h"
+#include "web/http/error.h"
 
 namespace fabric::regions {
 namespace {
@@ -32,13 +32,15 @@ api::Call with_id(api::Call call) {
   return call;
 }
 
-Spanning::Spanning(const api::Front& front, ProcessId self, std::shared_ptr<Envoy> envoy, Directory& directory)
+Spanning::Spanning(const api::Front& front, ProcessId self, std::shared_ptr<Envoy> envoy,
+                   Directory& directory)
     : member_(std::make_shared<Member>(front, std::move(envoy))),
       home_(std::make_shared<Home>(member_)),
       directory_(directory),
       number_(process_number(member_->plant(), self)) {
   const std::vector<ProcessId>& replicas = member_->plant().replicas;
-  const auto courier = std::make_shared<Courier>(member_, std::ranges::find(replicas, self) - replicas.begin());
+  const auto courier =
+      std::make_shared<Courier>(member_, std::ranges::find(replicas, self) - replicas.begin());
   front.io.post([&registry = front.registry, courier](LocalTime) {
     registry.on_news_for_regions(std::bind_front(&Courier::carry, courier));
   });
@@ -65,7 +67,8 @@ void Spanning::fire(const api::Call& given, const json::object& saved, const Res
   pb::Span span;
   span.set_saved(call.arguments.at("name"));
   if (!revision.is_null() && json::serialize(revision) != json::serialize(saved.at("revision")))
-    span.set_refusal(fmt::format("the saved salvo \"{}\" has been changed since that revision", span.saved()));
+    span.set_refusal(
+        fmt::format("the saved salvo \"{}\" has been changed since that revision", span.saved()));
   split(span, std::move(body), member_->plant().region->number);
   begin(std::move(span), whole, respond);
 }
@@ -87,11 +90,13 @@ void Spanning::undo(const api::Call& given, const json::object& salvo, const Res
 void Spanning::split(pb::Span& span, json::object body, std::optional<RegionNumber> home) {
   const json::array routes = array_at(body, "routes");
   if (routes.size() > kMostSpanningRoutes || json::serialize(body).size() > kMostSpanningBytes)
-    throw api::BadRequest(fmt::format("a salvo across regions has at most {} routes, in 1 MiB", kMostSpanningRoutes));
+    throw api::BadRequest(
+        fmt::format("a salvo across regions has at most {} routes, in 1 MiB", kMostSpanningRoutes));
   std::vector<std::optional<RegionNumber>> regions;
   std::set<RegionNumber> others;
   for (const json::value& route : routes) {
-    if (regions.emplace_back(directory_.region_of(text_at(route, "destination")))) others.insert(*regions.back());
+    if (regions.emplace_back(directory_.region_of(text_at(route, "destination"))))
+      others.insert(*regions.back());
   }
   std::vector order{home.value_or(others.empty() ? member_->plant().region->number : *others.begin())};
   others.erase(order.front());
@@ -119,14 +124,15 @@ void Spanning::check(const api::Call& save, const Respond& respond) {
   const Note note = gather(span.parts_size(), [span, respond](const Answers& answers) {
     for (int place = 0; place < span.parts_size(); ++place) {
       const std::optional<web::Response>& answer = answers[place].response;
-      if (!answer) return respond(http::error_response(503, out_of_reach(span.parts(place).region(), answers[place])));
+      if (!answer)
+        return respond(http::error_response(503, out_of_reach(span.parts(place).region(), answers[place])));
       if (answer->status != 200) return respond(as_answered(*answer));
     }
     respond({});
   });
   for (int place = 0; place < span.parts_size(); ++place) {
-    member_->send(span.parts(place).region(), message_for(span, pb::Span::CHECK, &span.parts(place)), timing::kVoteWait,
-                  std::bind_front(note, place));
+    member_->send(span.parts(place).region(), message_for(span, pb::Span::CHECK, &span.parts(place)),
+                  timing::kVoteWait, std::bind_front(note, place));
   }
 }
 
@@ -134,7 +140,8 @@ void Spanning::if_part(const std::string& id, std::function<void(const json::obj
   member_->front.io.post([member = member_, key = digest(id), use = std::move(use)](LocalTime now) {
     const auto record = member->front.registry.wake(now).state.history().record(key);
     member->envoy->post([use, span = record ? record->result.span : nullptr] {
-      use(span ? json::object{{"regions", json::array(span->regions().begin(), span->regions().end())}} : json::object());
+      use(span ? json::object{{"regions", json::array(span->regions().begin(), span->regions().end())}}
+               : json::object());
     });
   });
 }
@@ -168,7 +175,8 @@ void Spanning::begin(pb::Span span, const SalvoRequest& whole, const Respond& re
     for (int place = 1; place < span.parts_size() && !span.dry_run() && until > now; ++place) {
       const pb::Span::Part& part = span.parts(place);
       if (span.home() != self->member_->plant().region->name())
-        self->member_->send(part.region(), message_for(span, pb::Span::ASK, &part), timing::vote_wait(true), [](auto) {});
+        self->member_->send(part.region(), message_for(span, pb::Span::ASK, &part), timing::vote_wait(true),
+                            [](auto) {});
     }
     self->send_home(span, [home = span.home(), id = span.id(), respond](http::Result result) {
       respond(answer_to_change(home, id, std::move(result)));
@@ -210,12 +218,14 @@ void Spanning::send_home(const pb::Span& message, const Transport::Done& done) {
     sendings->is_repeated = true;
     if (sendings->is_over) return;
     envoy->send_to_all(home, request, timing::kRequestLife, [sendings, done](http::Result result) {
-      if (result.response && result.response->headers.contains(api::kHomeHeader) && !sendings->is_over.exchange(true))
+      if (result.response && result.response->headers.contains(api::kHomeHeader) &&
+          !sendings->is_over.exchange(true))
         done(std::move(result));
     });
   };
   member_->front.io.post([member = member_, repeat](LocalTime now) {
-    member->front.registry.after(now, kAskOthers, [envoy = member->envoy, repeat](LocalTime) { envoy->post(repeat); });
+    member->front.registry.after(now, kAskOthers,
+                                 [envoy = member->envoy, repeat](LocalTime) { envoy->post(repeat); });
   });
 }
 
@@ -224,9 +234,11 @@ void Spanning::serve(const api::Call& call, const Respond& respond) {
   if (!message.ParseFromString(call.request.body) || !pb::Span::Step_IsValid(message.step()))
     throw api::BadRequest("this is only for other regions' replicas");
   api::checked_id(message.id());
-  const bool is_for_member = message.step() != pb::Span::DECIDE && message.step() != pb::Span::LOOK_UP && message.step() != pb::Span::CANCEL;
+  const bool is_for_member = message.step() != pb::Span::DECIDE && message.step() != pb::Span::LOOK_UP &&
+                             message.step() != pb::Span::CANCEL;
   if (message.step() < pb::Span::STOP && message.parts().empty()) throw api::BadRequest("it has no part");
-  if (message.lead() < 0 || Nanos{message.lead()} > timing::kFarAhead) throw api::BadRequest("its lead is too long");
+  if (message.lead() < 0 || Nanos{message.lead()} > timing::kFarAhead)
+    throw api::BadRequest("its lead is too long");
   is_for_member ? member_->serve(message, respond) : home_->serve(message, respond);
 }
 

@@ -42,8 +42,10 @@ std::vector<std::string> destinations_in(const json::object& body) {
 
 // A read by the same caller.
 web::Request read_of(const web::Request& request, std::string_view list, const std::string& name) {
-  web::Request read{"GET", fmt::format("/api/v1/{}/{}", list, boost::urls::encode(name, boost::urls::unreserved_chars))};
-  if (const auto from = request.headers.find("from"); from != request.headers.end()) read.headers.insert(*from);
+  web::Request read{
+      "GET", fmt::format("/api/v1/{}/{}", list, boost::urls::encode(name, boost::urls::unreserved_chars))};
+  if (const auto from = request.headers.find("from"); from != request.headers.end())
+    read.headers.insert(*from);
   read.peer = request.peer;
   read.rank = request.rank;
   read.user = request.user;
@@ -51,7 +53,9 @@ web::Request read_of(const web::Request& request, std::string_view list, const s
 }
 
 std::string home_in(const http::Result& answer) {
-  return answer.response && answer.response->status != 403 ? header_of(answer.response->headers, api::kHomeHeader) : "";
+  return answer.response && answer.response->status != 403
+             ? header_of(answer.response->headers, api::kHomeHeader)
+             : "";
 }
 
 void or_refuse(const web::Reply& reply, const std::function<void()>& act) try {
@@ -63,8 +67,8 @@ void or_refuse(const web::Reply& reply, const std::function<void()>& act) try {
 class WholePlant : public std::enable_shared_from_this<WholePlant> {
  public:
   WholePlant(const api::Front& front, ProcessId self, Transport transport, web::Handler own)
-      : relay(front.names->plant(), std::make_shared<Envoy>(front.names->plant().region, std::move(transport)),
-              std::move(own)),
+      : relay(front.names->plant(),
+              std::make_shared<Envoy>(front.names->plant().region, std::move(transport)), std::move(own)),
         registry_(front.registry),
         spanning_(std::make_shared<Spanning>(front, self, relay.envoy, directory_)) {}
 
@@ -82,12 +86,14 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     web::Request request = with_id(given).request;
     json::object body = object_in(request.body);
     const json::array names = array_at(body, "destinations");
-    const Note note = gather(plant_.region->all.size(), [&plant = plant_, id = text_at(body, "id"), reply](const Answers& answers) {
-      reply(web::Ready{join_edits(plant, id, answers)});
-    });
+    const Note note = gather(plant_.region->all.size(),
+                             [&plant = plant_, id = text_at(body, "id"), reply](const Answers& answers) {
+                               reply(web::Ready{join_edits(plant, id, answers)});
+                             });
     std::map<RegionNumber, json::array> parts;
     for (const json::value& name : names) {
-      const auto region = name.is_string() ? directory_.region_of(std::string(name.get_string())) : std::nullopt;
+      const auto region =
+          name.is_string() ? directory_.region_of(std::string(name.get_string())) : std::nullopt;
       parts[region.value_or(*regions.begin())].push_back(name);
     }
     for (RegionNumber region = 0; region < plant_.region->all.size(); ++region) {
@@ -100,23 +106,26 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
   // This region would call another's destination unknown, and suggest one of its own in its place.
   void only_here(const Call& call, web::Reply reply) {
     std::vector<std::string> names;
-    if (!call.request.headers.contains(api::kCheckedHeader)) names = destinations_in(object_in(call.request.body));
+    if (!call.request.headers.contains(api::kCheckedHeader))
+      names = destinations_in(object_in(call.request.body));
     if (const auto asked = call.find("destination")) names.push_back(*asked);
     for (const std::string& name : names) {
       if (const auto region = directory_.region_of(name); region && !relay.is_own(*region))
-        throw BadRequest(fmt::format(R"("{}" is in the region "{}": {})", name, relay.name_of(*region), kNameIt));
+        throw BadRequest(
+            fmt::format(R"("{}" is in the region "{}": {})", name, relay.name_of(*region), kNameIt));
     }
     relay.answer_here(call.request, std::move(reply));
   }
 
   void by_destination(const Call& call, web::Reply reply) {
-    relay.pass_to(directory_.region_of(call.arguments.at("name")).value_or(plant_.region->number), call.request,
-                  std::move(reply));
+    relay.pass_to(directory_.region_of(call.arguments.at("name")).value_or(plant_.region->number),
+                  call.request, std::move(reply));
   }
 
   // One that this region neither has nor imports could be any other's.
   void by_source(const Call& call, const web::Reply& reply) {
-    if (const auto known = plant_.source_ids.find(call.arguments.at("name")); known != plant_.source_ids.end())
+    if (const auto known = plant_.source_ids.find(call.arguments.at("name"));
+        known != plant_.source_ids.end())
       return relay.pass_to(plant_.processes[plant_.sources[known->second].node].region, call.request, reply);
     web::Request read = read_of(call.request, "sources", call.arguments.at("name"));
     read.target += "/audio-delay";
@@ -166,7 +175,8 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
   // It is kept by the first region that has one of its destinations.
   void save(const Call& call, const web::Reply& reply) {
     const std::set<RegionNumber> regions = regions_of(object_in(call.request.body));
-    if (regions.empty() && header_of(call.request.headers, kRegionHeader) == kEveryRegion) throw for_one_region();
+    if (regions.empty() && header_of(call.request.headers, kRegionHeader) == kEveryRegion)
+      throw for_one_region();
     save_in(regions.empty() ? plant_.region->number : *regions.begin(), regions, call, reply);
   }
 
@@ -190,7 +200,8 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
                 const web::Response& latest = *result.response;
                 const json::object body = object_in(latest.body);
                 if (header_of(latest.headers, "fabric-confirmed") == "false")
-                  return reply(web::Ready{without_outcome(text_at(object_in(call.request.body), "id"), false, "this replica has no quorum")});
+                  return reply(web::Ready{without_outcome(text_at(object_in(call.request.body), "id"), false,
+                                                          "this replica has no quorum")});
                 if (self->regions_of(body).size() <= 1) return self->relay.answer_here(call.request, reply);
                 or_refuse(reply, [&] { self->spanning_->fire(call, body, responding(reply)); });
               });
@@ -204,26 +215,32 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
 
   template <Join join>
   void joined(const Call& call, const web::Reply& reply) {
-    relay.ask_all(call.request, gather(plant_.region->all.size(), [&plant = plant_, call, reply](Answers answers) {
-      web::Response own = answers[plant.region->number].response.value_or(web::Response{});
-      if (own.again || own.status == 400) return reply(web::Ready{std::move(own)});
-      reply([&plant, call, answers = std::move(answers)] { return join(plant, call, answers); });
-    }));
+    relay.ask_all(
+        call.request, gather(plant_.region->all.size(), [&plant = plant_, call, reply](Answers answers) {
+          web::Response own = answers[plant.region->number].response.value_or(web::Response{});
+          if (own.again || own.status == 400) return reply(web::Ready{std::move(own)});
+          reply([&plant, call, answers = std::move(answers)] { return join(plant, call, answers); });
+        }));
   }
 
   template <Listed listed>
   void list(const Call& call, const web::Reply& reply) {
-    const Note note = gather(plant_.region->all.size(), [self = shared_from_this(), call, reply](Answers answers) {
-      // Last, so that its rows are not aged by the wait.
-      self->relay.answer_here(call.request, [self, call, reply, answers = std::move(answers)](const auto& build) {
-        reply([self, call, answers, build] { return self->stale_.join(listed, call, build(), answers); });
-      });
-    });
+    const Note note =
+        gather(plant_.region->all.size(), [self = shared_from_this(), call, reply](Answers answers) {
+          // Last, so that its rows are not aged by the wait.
+          self->relay.answer_here(call.request, [self, call, reply,
+                                                 answers = std::move(answers)](const auto& build) {
+            reply([self, call, answers, build] { return self->stale_.join(listed, call, build(), answers); });
+          });
+        });
     for (RegionNumber region = 0; region < plant_.region->all.size(); ++region)
-      relay.is_own(region) ? note(region, {}) : relay.ask(region, call.request, std::bind_front(note, region));
+      relay.is_own(region) ? note(region, {})
+                           : relay.ask(region, call.request, std::bind_front(note, region));
   }
 
-  void between_regions(const Call& call, const web::Reply& reply) { spanning_->serve(call, responding(reply)); }
+  void between_regions(const Call& call, const web::Reply& reply) {
+    spanning_->serve(call, responding(reply));
+  }
 
   const Relay relay;
 
@@ -252,11 +269,15 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
       lock.unlock();
       web::Response own = (*search->answers)[plant.region->number].response.value_or(web::Response{});
       if (search->silent_home) {
-        const std::string doubt = fmt::format("{}, and it is the salvo's home. To ask one region about its part, {}", *search->silent_home, kNameIt);
-        const json::array known = array_at(object_in(join_salvos(plant, call, *search->answers).body), "routes");
+        const std::string doubt =
+            fmt::format("{}, and it is the salvo's home. To ask one region about its part, {}",
+                        *search->silent_home, kNameIt);
+        const json::array known =
+            array_at(object_in(join_salvos(plant, call, *search->answers).body), "routes");
         return reply(web::Ready{with_routes(without_outcome(call.arguments.at("id"), true, doubt), known)});
       }
-      reply(web::Ready{own.again || own.status == 400 ? std::move(own) : join_salvos(plant, call, *search->answers)});
+      reply(web::Ready{own.again || own.status == 400 ? std::move(own)
+                                                      : join_salvos(plant, call, *search->answers)});
     };
     const Note note = gather(plant_.region->all.size(), [=, self = shared_from_this()](Answers answers) {
       conclude([&] { search->answers = std::move(answers); });
@@ -280,23 +301,30 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
   void locate(const web::Request& read, const web::Reply& reply,
               std::function<void(RegionNumber, const json::object&)> use) {
     const auto done = [self = shared_from_this(), reply, use = std::move(use)](const Answers& answers) {
-      const auto part = std::ranges::find_if(answers, [](const auto& each) { return !home_in(each).empty(); });
+      const auto part =
+          std::ranges::find_if(answers, [](const auto& each) { return !home_in(each).empty(); });
       web::Response found = part != answers.end() ? *part->response : join_one(self->plant_, {}, answers);
       if (found.status != 200) return reply(web::Ready{std::move(found)});
       if (const std::string unreached = header_of(found.headers, kUnreachedHeader); !unreached.empty()) {
         return reply(web::Ready{http::error_response(
-            503, fmt::format("a region that cannot be reached may have one too ({}): {}", unreached, kNameIt))});
+            503,
+            fmt::format("a region that cannot be reached may have one too ({}): {}", unreached, kNameIt))});
       }
-      or_refuse(reply, [&] { use(self->relay.number_of(header_of(found.headers, kRegionHeader)), object_in(found.body)); });
+      or_refuse(reply, [&] {
+        use(self->relay.number_of(header_of(found.headers, kRegionHeader)), object_in(found.body));
+      });
     };
-    relay.ask_all(read, gather(plant_.region->all.size(), done, [](const auto& each) { return !home_in(each).empty(); }));
+    relay.ask_all(read, gather(plant_.region->all.size(), done,
+                               [](const auto& each) { return !home_in(each).empty(); }));
   }
 
-  void save_in(RegionNumber keeper, const std::set<RegionNumber>& regions, const Call& call, const web::Reply& reply) {
+  void save_in(RegionNumber keeper, const std::set<RegionNumber>& regions, const Call& call,
+               const web::Reply& reply) {
     if (regions.size() <= 1) return relay.pass_to(keeper, call.request, reply);
     if (!object_in(call.request.body).contains("routes"))
       throw BadRequest(R"(a salvo across regions is saved by its "routes", and not as "current")");
-    spanning_->check(call, [self = shared_from_this(), keeper, request = call.request, reply](web::Response refusal) mutable {
+    spanning_->check(call, [self = shared_from_this(), keeper, request = call.request,
+                            reply](web::Response refusal) mutable {
       if (refusal.status != 200) return reply(web::Ready{std::move(refusal)});
       request.headers[api::kCheckedHeader] = "true";
       self->relay.pass_to(keeper, std::move(request), reply);
@@ -318,7 +346,8 @@ struct Routers {
 
 Routers routes_of(const std::shared_ptr<WholePlant>& front) {
   Routers routes;
-  const auto add = [&](api::Router& router, const char* method, std::initializer_list<const char*> paths, auto action) {
+  const auto add = [&](api::Router& router, const char* method, std::initializer_list<const char*> paths,
+                       auto action) {
     for (const char* path : paths) router.add({method, path, {"*"}}, std::bind_front(action, front));
   };
   using Of = WholePlant;
@@ -327,7 +356,8 @@ Routers routes_of(const std::shared_ptr<WholePlant>& front) {
   add(whole, "POST", {"/api/v1/locks", "/api/v1/unlock", "/api/v1/acknowledge"}, &Of::edit);
   add(whole, "POST", {"/api/v1/undo"}, &Of::undo);
   for (const char* method : {"GET", "DELETE"}) add(whole, method, {"/api/v1/salvos/{id}"}, &Of::by_salvo);
-  for (const char* method : {"GET", "PUT"}) add(whole, method, {"/api/v1/sources/{name}/audio-delay"}, &Of::by_source);
+  for (const char* method : {"GET", "PUT"})
+    add(whole, method, {"/api/v1/sources/{name}/audio-delay"}, &Of::by_source);
   add(whole, "GET", {"/api/v1/destinations"}, &Of::list<Listed::destinations>);
   add(whole, "GET", {"/api/v1/sources"}, &Of::list<Listed::sources>);
   add(whole, "GET", {"/api/v1/nodes"}, &Of::list<Listed::nodes>);
@@ -335,19 +365,23 @@ Routers routes_of(const std::shared_ptr<WholePlant>& front) {
       {"/api/v1/destinations/{name}", "/api/v1/destinations/{name}/why", "/api/v1/destinations/{name}/sdp",
        "/api/v1/destinations/{name}/sdp/{level}"},
       &Of::by_destination);
-  add(whole, "GET", {"/api/v1/locks", "/api/v1/overrides", "/api/v1/links", "/api/v1/saved"}, &Of::joined<join_rows>);
+  add(whole, "GET", {"/api/v1/locks", "/api/v1/overrides", "/api/v1/links", "/api/v1/saved"},
+      &Of::joined<join_rows>);
   add(whole, "GET", {"/api/v1/history"}, &Of::joined<join_history>);
   add(whole, "GET", {"/api/v1/history/{id}", "/api/v1/saved/{name}"}, &Of::joined<join_one>);
   add(whole, "GET", {"/api/v1/as-run"}, &Of::as_run);
   add(whole, "PUT", {"/api/v1/saved/{name}"}, &Of::save);
   add(whole, "POST", {"/api/v1/saved/{name}/fire"}, &Of::needs_region);
   add(whole, "DELETE", {"/api/v1/saved/{name}"}, &Of::needs_region);
-  for (const char* method : {"PUT", "DELETE"}) add(whole, method, {"/api/v1/bookings/{name}"}, &Of::needs_region);
+  for (const char* method : {"PUT", "DELETE"})
+    add(whole, method, {"/api/v1/bookings/{name}"}, &Of::needs_region);
 
   api::Router& named = routes.named;
-  add(named, "POST", {"/api/v1/salvos", http::kLargeSalvosPath, "/api/v1/locks", "/api/v1/unlock", "/api/v1/acknowledge"},
+  add(named, "POST",
+      {"/api/v1/salvos", http::kLargeSalvosPath, "/api/v1/locks", "/api/v1/unlock", "/api/v1/acknowledge"},
       &Of::only_here);
-  add(named, "GET", {"/api/v1/as-run", "/api/v1/destinations/{destination}", "/api/v1/destinations/{destination}/why"},
+  add(named, "GET",
+      {"/api/v1/as-run", "/api/v1/destinations/{destination}", "/api/v1/destinations/{destination}/why"},
       &Of::only_here);
   add(named, "PUT", {"/api/v1/bookings/{name}"}, &Of::only_here);
   add(named, "POST", {"/api/v1/undo"}, &Of::undo_here);
@@ -363,7 +397,8 @@ Routers routes_of(const std::shared_ptr<WholePlant>& front) {
 
 }  // namespace
 
-web::Handler for_whole_plant(const api::Front& own_front, ProcessId self, Transport transport, web::Handler own) {
+web::Handler for_whole_plant(const api::Front& own_front, ProcessId self, Transport transport,
+                             web::Handler own) {
   const auto front = std::make_shared<WholePlant>(own_front, self, std::move(transport), std::move(own));
   const auto handle = [front, routes = routes_of(front)](web::Request request, const web::Reply& reply) {
     or_refuse(reply, [&] {
@@ -376,7 +411,8 @@ web::Handler for_whole_plant(const api::Front& own_front, ProcessId self, Transp
       }
       if (!region.empty() && region != kEveryRegion) {
         const RegionNumber named = front->relay.number_of(region);
-        if (front->relay.is_own(named) && routes.named.takes(request)) return routes.named(std::move(request), reply);
+        if (front->relay.is_own(named) && routes.named.takes(request))
+          return routes.named(std::move(request), reply);
         return front->relay.pass_to(named, std::move(request), reply);
       }
       if (routes.whole.takes(request)) return routes.whole(std::move(request), reply);
