@@ -7,6 +7,7 @@
 
 #include "host/runtime/priority.h"
 #include "lab/judge/crew.h"
+#include "lab/judge/fallbacks.h"
 #include "lab/judge/hearing.h"
 #include "lab/judge/record.h"
 #include "lab/judge/ring_reader.h"
@@ -339,6 +340,7 @@ Verdict Judge::finish(TrueTime now) {
   resolve_undos(hearing);
   check_cuts(hearing);
   check_frames(hearing);
+  check_fallbacks(hearing);
   check_salvos(hearing);
   check_refusals(hearing);
   check_withdrawals(hearing);
