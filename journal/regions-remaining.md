@@ -1,6 +1,6 @@
 # Regions: what is left
 
-[Regions](regions.md) has the design and its terms. Built: each region's view, tie lines, one time, and one API and command line. A salvo across regions is only designed and modelled.
+[Regions](regions.md) has the design and its terms. Built: each region's view, tie lines, one time, and one API and command line. [Salvos across regions](salvos-across-regions.md) have their own entry.
 
 Start with `plant/region.h`, `plant/read_ties.cpp`, `mesh/tie_lines.cpp` and `web/regions/whole_plant.cpp`. The cheap rigs are `Running` in `tests/regions` (three regions, 0.5 s a test),
 `fabric-lab drill three-hubs --simulate` (2 s) and `bench/regions.py`.
@@ -38,14 +38,17 @@ The three lists share few files. Each is in order of importance.
 
 ### A. Salvos across regions, and one plant to operate
 
-1. Build [the five steps](regions.md#a-salvo-across-regions). They need a held entry, a vote with the soonest frame, a decision entry at home, and presumed abort. A held part must not fire at its bound (`FIRE_AT_BOUND` in the model).
-   Carry the messages by `Envoy`, or give replicas a channel between regions. Replace the refusal in `WholePlant::take`.
-2. Look up, cancel, undo and save such a salvo as one. Give an id a home, so that a look-up need not ask every region.
-3. Give the lab a client whose salvos span regions, and check across the judges that they cut on one frame. `run_regions_drill` has all the reports, and `keep_to_region` stops forwarding today.
-   The target is two round trips and three frames. A cold far source makes it about 2.5, so have the source's region offer the flow.
-4. Route locks and acknowledgements by destination, and audio delays by source. Join the locks, links, history, as-run log and events.
-5. List every region in the console, panels and NMOS. The console does not say which region it shows, and gives imported sources as "signal unknown". `Division` refuses tally and gateways.
-6. A silent region costs each list 1 s a replica, and `outline_of_region` parses the file again for it. Keep who is out of reach, and the outlines. Stale rows lack `label`.
+`fabric-lab drill three-hubs-across-mishaps --simulate --seed N` judges salvos across regions under faults, in about 8 s. `Across.*` in `tests/regions` has a test for each rule.
+
+1. **Panels show one region.** `Matrix` reads a `StatusSnapshot`, and its numbers come from the region's catalog. Other regions' names need numbers in the log, as `number_names` gives a region's own, and rows from the joined events (`web/regions/events.h`).
+   A press would then be sent by name, through `WholePlant::take`. Neither protocol can say `stale`, so such a destination must show no source.
+2. **NMOS shows one region.** Joining pages as they are asked for would lose changes: a page's `until` is its own region's last stamp, so a cursor from one would pass another's. Mirroring the others into each `Index` would keep paging and subscriptions,
+   but stamps must follow from the log, and each replica would hold the whole plant. A registry for the whole plant, as a process of its own, would do both. Until then a controller is given each region's.
+3. A salvo that requires all and takes a cold far source misses the target by up to a frame. [What stands in the way](salvos-across-regions.md#what-stands-in-the-way).
+4. A region that loses its leader between its vote and its part cuts late. A held take on the nodes, whose frame any replica could pass on, would end that.
+5. The console's other views, its presets and its cues are one region's. Its regions view has no breakaways, and polls the whole list.
+6. A salvo across regions cannot be saved as `current`, and is fired without a saved salvo's leave to pass a lock. Bookings and `fabric export` are one region's.
+7. `across` has no undo, lock or breakaway, and the seeded search does not draw it.
 
 ### B. Real machines, and changing a plant
 

@@ -4,10 +4,12 @@ import { bookingAlarms } from "./model/bookings";
 import { changed } from "./model/changes";
 import { gatewayAlarms } from "./model/gateways";
 import { hostAlarms } from "./model/hosts";
+import { EVERY_REGION, regionAlarms, type Lamp } from "./model/regions";
+import { apiPath } from "./model/salvos";
 import { Boundary } from "./parts/Boundary";
 import { Dialog } from "./parts/Dialog";
 import { Banners, Counts, HouseClock, Registry, StandingNotice } from "./parts/Header";
-import { useKeys, useSession } from "./parts/hooks";
+import { useKeys, usePoll, useSession } from "./parts/hooks";
 import { Identity } from "./parts/Identity";
 import { Veil } from "./parts/Veil";
 import { AsRun } from "./views/AsRun";
@@ -16,6 +18,7 @@ import { Clocks } from "./views/Clocks";
 import { MapView } from "./views/MapView";
 import { Multiviewer } from "./views/Multiviewer";
 import { Panel } from "./views/Panel";
+import { Regions } from "./views/Regions";
 import { SalvoView } from "./views/SalvoView";
 import { Saved } from "./views/Saved";
 import { StatusWall } from "./views/StatusWall";
@@ -30,11 +33,12 @@ const VIEWS = {
   clocks: Clocks,
   "as-run": AsRun,
   bookings: Bookings,
+  regions: Regions,
 };
 const NAMES = Object.keys(VIEWS) as (keyof typeof VIEWS)[];
 
 const KEYS = {
-  "1 to 9": "Change the view",
+  "1 to 9, 0": "Change the view",
   "D, S": "Search destinations, or sources",
   Enter: "Pick the one that is plainly meant, and move on",
   "Shift+Enter, Ctrl+A": "Select every destination found",
@@ -67,7 +71,9 @@ function Help({ close }: { close: () => void }): React.JSX.Element {
 export function App(): React.JSX.Element {
   const { plant, rows, thirdParties, network, notices, catalog } = useSession();
   const [helping, setHelping] = useState(false);
-  const shown = NAMES.find((name) => location.hash === `#${name}`) ?? "panel";
+  const names = NAMES.filter((name) => name !== "regions" || plant.regions);
+  const silent = usePoll<Lamp[]>(plant.regions ? `${apiPath("nodes")}?status=stale` : "", 1000, EVERY_REGION);
+  const shown = names.find((name) => location.hash === `#${name}`) ?? "panel";
   const View = VIEWS[shown];
   const ofOutputs = useMemo(() => outputAlarms(plant, rows, thirdParties), [plant, rows, thirdParties]);
   const ofLinks = overbookingAlarms(useSession().feed.snapshot?.reply.overbooked);
@@ -75,15 +81,21 @@ export function App(): React.JSX.Element {
   const ofGateways = gatewayAlarms(useSession().records.gateways.current);
   const ofNetwork = [...hostAlarms(useSession().records.hosts.current), ...networkAlarms(plant, network)];
   const ofBookings = bookingAlarms(useSession().records.bookings.current);
-  const alarms = [...ofOutputs, ...ofSources, ...ofBookings, ...ofLinks, ...ofGateways, ...ofNetwork].sort(
-    (a, b) => a.severity.localeCompare(b.severity),
-  );
+  const alarms = [
+    ...regionAlarms(silent.last),
+    ...ofOutputs,
+    ...ofSources,
+    ...ofBookings,
+    ...ofLinks,
+    ...ofGateways,
+    ...ofNetwork,
+  ].sort((a, b) => a.severity.localeCompare(b.severity));
   const show = (name: string) => () => {
     location.hash = name;
     changed();
   };
   useKeys({
-    ...Object.fromEntries(NAMES.map((name, index) => [index + 1, show(name)])),
+    ...Object.fromEntries(names.map((name, index) => [(index + 1) % 10, show(name)])),
     "?": () => setHelping(true),
   });
 
@@ -92,10 +104,10 @@ export function App(): React.JSX.Element {
       <header className="top">
         <h1>
           <img src="icon.svg" alt="" />
-          <span title={plant.name}>{plant.name}</span>
+          <span title={plant.name}>{[plant.name, plant.region].filter(Boolean).join(" · ")}</span>
         </h1>
         <nav>
-          {NAMES.map((name) => (
+          {names.map((name) => (
             <a key={name} href={`#${name}`} aria-current={name === shown}>
               {name}
               {name === "status" && alarms[0] && <em className={alarms[0].severity}>{alarms.length}</em>}

@@ -80,6 +80,43 @@ class EndToEnd(unittest.TestCase):
 
         wait_until(is_answered, "the region's own log is asked")
 
+    def test_the_console_and_the_commands_show_and_switch_every_region(self) -> None:
+        plant = RunningRegions()
+        self.addCleanup(plant.stop)
+        plant.play()
+        browser = Browser(str(plant.dir))
+        self.addCleanup(browser.driver.quit)
+        browser.driver.get(plant.url + "/#regions")
+
+        def heading(region: str) -> str:
+            return str(browser.run(f"return document.querySelector('[data-region={region}] h2')?.innerText"))
+
+        wait_until(lambda: "6 live" in heading("north"), "the far region is listed")
+        for region in "east", "north":
+            field = browser.driver.find_element("css selector", f"[data-name={region}-mon1] input")
+            field.send_keys(f"{region}-cam4")
+        browser.driver.find_element("css selector", ".regions header button").click()
+        for region in "east", "north":
+            plant.wait_for(f"{region}-mon1", video=f"{region}-cam4")
+
+        sheet = plant.dir / "wall.csv"
+        sheet.write_text("destination,source\nwest-mon2,west-cam6\nnorth-mon2,north-cam6\n")
+        wait_until(lambda: plant.fabric("save", "wall", str(sheet)).returncode == 0, "it is saved")
+        wait_until(lambda: plant.fabric("fire", "wall").returncode == 0, "it is fired")
+        plant.wait_for("north-mon2", video="north-cam6")
+
+        def watched() -> str:
+            lines = plant.fabric("watch", "north-mon2", "--json", "--for", "1.5").stdout.splitlines()
+            return str(json.loads(lines[-1]).get("status")) if lines else ""
+
+        wait_until(lambda: watched() == "live", "its events come")
+        os.kill(plant.processes["north-reg"]["pid"], signal.SIGKILL)
+        wait_until(lambda: watched() == "stale", "its events say that it is out of reach")
+        wait_until(lambda: "6 stale" in heading("north") and "6 live" in heading("west"), "so does the page")
+        self.assertIn("cannot be reached: north", plant.fabric("locks").stderr)
+        browser.driver.get(plant.url + "/#status")
+        wait_until(lambda: "Region out of reach" in browser.run("return document.body.innerText"), "an alarm")
+
     def test_one_plant_that_outlives_a_region_and_a_restart(self) -> None:
         plant = RunningRegions()
         self.addCleanup(plant.stop)

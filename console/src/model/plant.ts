@@ -47,6 +47,8 @@ export interface Plant {
   rate: Rate;
   time_zone: string;
   tai_offset: number;
+  region?: string; // that these lists are of, if the plant has any
+  regions?: string[];
   allow_faults: boolean;
   simulated_clocks: number;
   replicas: { process: number; url: string }[];

@@ -15,6 +15,7 @@ export class Poll<Body> {
   constructor(
     private readonly replicas: Replicas,
     private readonly path: string,
+    private readonly region?: string,
   ) {}
 
   /** However old. A replica that has no quorum may not have read its log yet, and then lists nothing. */
@@ -26,6 +27,11 @@ export class Poll<Body> {
     return steady() - this.asked < LIFE_MS ? this.latest : undefined;
   }
 
+  /** Whether it was asked for within that many milliseconds. */
+  isNewer(than: number): boolean {
+    return steady() - this.asked < than;
+  }
+
   /** What to show in place of an empty list. Only a quorum's recent answer shows that it is empty. */
   emptyText(text: string): string {
     return this.current !== undefined && this.latest === this.confirmed
@@ -35,7 +41,10 @@ export class Poll<Body> {
 
   async refresh(): Promise<void> {
     const asked = steady();
-    const answer = await this.replicas.ask<Body>(this.path);
+    const answer = await this.replicas.ask<Body>(
+      this.path,
+      this.region ? { region: this.region, timeout: 5000 } : {},
+    );
     if (!answer || asked < this.asked) return;
     this.refusal = [400, 404].includes(answer.status) ? answer.body.error : undefined;
     if (this.refusal) changed();

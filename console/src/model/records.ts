@@ -98,6 +98,7 @@ export class Records {
       id: newId(),
       title,
       routes: change.body?.routes ?? [],
+      region: change.region,
       sendings: 0,
       pressed: lastPress(),
     };

@@ -15,6 +15,7 @@ interface Options {
   body?: unknown;
   timeout?: number;
   url?: string; // of a particular replica
+  region?: string; // in place of the page's own
   deadline?: number; // in plant time: no leader takes the change up after it
 }
 
@@ -51,12 +52,19 @@ export class Replicas {
   /** Rejects if there is no answer in time. */
   send(
     path: string,
-    { method = "GET", body, timeout = 1500, url = this.current, deadline }: Options = {},
+    {
+      method = "GET",
+      body,
+      timeout = 1500,
+      url = this.current,
+      deadline,
+      region = this.region ?? undefined,
+    }: Options = {},
   ): Promise<Response> {
     const headers = new Headers();
     if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
     if (method !== "GET") headers.set("From", this.operator.header);
-    if (this.region) headers.set("Fabric-Region", this.region);
+    if (region) headers.set("Fabric-Region", region);
     if (deadline) headers.set("Fabric-Deadline", `${Math.floor(deadline)}000000`);
     const signal = AbortSignal.timeout(timeout);
     return fetch(url + path, { method, headers, body: JSON.stringify(body), credentials: "omit", signal });
@@ -66,7 +74,7 @@ export class Replicas {
   async ask<Body>(path: string, options?: Options): Promise<Answer<Body> | undefined> {
     try {
       const response = await this.send(path, options);
-      this.region ??= response.headers.get("Fabric-Region");
+      if (!options?.region) this.region ??= response.headers.get("Fabric-Region");
       return {
         status: response.status,
         body: (await response.json()) as Answer<Body>["body"],

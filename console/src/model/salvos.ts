@@ -81,6 +81,7 @@ export interface Sent {
   id: string;
   title: string;
   routes: Route[];
+  region?: string;
   sendings: number;
   pressed: number; // by steady()
   verdict?: Verdict;
@@ -89,6 +90,7 @@ export interface Sent {
 export interface Change {
   method?: "POST" | "PUT" | "DELETE";
   path: string;
+  region?: string; // in place of the page's own
   body?: { routes?: Route[]; dry_run?: boolean } & Record<string, unknown>;
 }
 
@@ -128,7 +130,7 @@ async function askOneOrTwo([url, next]: string[], ask: (url?: string) => Promise
 export async function deliver(
   replicas: Replicas,
   sent: Sent,
-  { method = "POST", path, body }: Change,
+  { method = "POST", path, body, region }: Change,
 ): Promise<Verdict> {
   const { id } = sent;
   const until = sent.pressed + RESEND_FOR_MS;
@@ -147,7 +149,14 @@ export async function deliver(
             url,
             deadline,
           })
-        : replicas.ask<Partial<Verdict>>(path, { method, url, deadline, body: { ...body, id } }),
+        : replicas.ask<Partial<Verdict>>(path, {
+            method,
+            url,
+            deadline,
+            region,
+            timeout: region ? 4000 : undefined,
+            body: { ...body, id },
+          }),
     );
     mayAct ||= others.some((other) => !isVerdict(other) && !isTurnedAway(other));
     reason = answer?.body.error ?? answer?.body.reason ?? reason;
@@ -164,10 +173,10 @@ export async function deliver(
 }
 
 /** Asks until a quorum says what became of a change that had no answer. */
-export async function settle(replicas: Replicas, { id, pressed }: Sent): Promise<Verdict> {
+export async function settle(replicas: Replicas, { id, pressed, region }: Sent): Promise<Verdict> {
   for (;;) {
     const expired = steady() > pressed + RESEND_FOR_MS + TIME_ERROR_MS; // or a sending may yet arrive
-    const answer = await replicas.ask<Verdict>(apiPath("salvos", id), { timeout: LOOK_UP_MS });
+    const answer = await replicas.ask<Verdict>(apiPath("salvos", id), { timeout: LOOK_UP_MS, region });
     const outcome = answer && answer.status < 500 ? answer.body.outcome : undefined;
     if (answer && (outcome === "accepted" || outcome === "rejected")) return answer.body;
     if (expired && outcome === "not_found")

@@ -24,9 +24,9 @@ export function useSession(): Session {
 }
 
 /** Asks again and again while the component is shown, unless the path is empty. */
-export function usePoll<Body>(path: string, period: number): Poll<Body> {
+export function usePoll<Body>(path: string, period: number, region?: string): Poll<Body> {
   const { replicas } = useSession();
-  const poll = useMemo(() => new Poll<Body>(replicas, path), [replicas, path]);
+  const poll = useMemo(() => new Poll<Body>(replicas, path, region), [replicas, path, region]);
   useEffect(() => (path ? poll.start(period) : undefined), [poll, path, period]);
   return poll;
 }

@@ -5,6 +5,7 @@
 #include <boost/json/parse.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
+#include <iostream>
 #include <thread>
 
 #include "app/cli/exit.h"
@@ -137,6 +138,7 @@ std::vector<std::string> find_urls(const ClientOptions& options) {
 // A plant's folder lists the replicas of several registries, so none may answer for its own region alone.
 // A region's folder means that region. An undivided plant ignores it.
 std::string region_meant(const ClientOptions& options) {
+  if (!options.region.empty()) return options.region;
   const bool by_dir = options.urls.empty() && (!options.dir.empty() || std::getenv("FABRIC_URL") == nullptr);
   const std::filesystem::path dir =
       options.dir.empty() ? environment("FABRIC_DIR") : std::string(options.dir);
@@ -390,6 +392,9 @@ std::optional<Replicas::Reading> Replicas::read_round(const std::string& target,
       reached |= result.sent;
       if (!result.response || result.response->status >= 500 || says_try_again(*result.response)) continue;
       current_ = (first + i) % replicas_.size();
+      if (const std::string unreached = result.response->headers["fabric-unreached"]; !unreached.empty())
+        std::cerr << "this lacks whatever is in the regions that cannot be reached: " << printable(unreached)
+                  << '\n';
       best = {unless_error(body_of(*result.response), result.response->status, if_absent),
               result.response->headers["fabric-confirmed"] == "true", asked_at[i]};
       if (best->confirmed) return best;

@@ -16,6 +16,7 @@ namespace fabric::cli {
 struct ClientOptions {
   std::vector<std::string> urls;
   std::string dir;
+  std::string region;             // in place of the one that `dir` means
   bool even_if_starting = false;  // the plant in `dir` need not have played yet
   std::string token_file;
   std::string authority_file;

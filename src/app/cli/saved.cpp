@@ -21,6 +21,14 @@ struct Named {
   void declare_name(CLI::App& app) { app.add_option("name", name, "The saved salvo's name")->required(); }
   std::string path() const { return "/api/v1/saved/" + percent_encoded(name); }
 
+  // In a plant with regions, every sending then goes to the one that has saved it.
+  FireOptions at_its_keeper() const {
+    FireOptions there = options;
+    if (Replicas replicas(options.client); replicas.span_regions())
+      there.client.region = text_of(replicas.read_confirmed(path()), "region");
+    return there;
+  }
+
   std::string name;
   FireOptions options;
 };
@@ -111,7 +119,7 @@ struct Fire : Named {
     app.get_option("--require")->description("all: one bad route rejects every route (as saved by default)");
   }
 
-  Exit run() const { return send_change("POST", path() + "/fire", {}, options); }
+  Exit run() const { return send_change("POST", path() + "/fire", {}, at_its_keeper()); }
 };
 
 struct Forget : Named {
@@ -120,7 +128,7 @@ struct Forget : Named {
     declare_edit_options(app, options);
   }
 
-  Exit run() const { return send_change("DELETE", path(), {}, options); }
+  Exit run() const { return send_change("DELETE", path(), {}, at_its_keeper()); }
 };
 
 }  // namespace

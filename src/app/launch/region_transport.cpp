@@ -14,10 +14,11 @@ regions::Transport region_transport(const Plant& plant, std::uint16_t base_port,
     std::mutex mutex;
     std::map<std::string, http::Client> by_url;  // of those that have been needed
   };
-  const auto send = [region = plant.region, base_port, &context, tls = credentials.has_value(),
-                     access = access_as_replica(credentials), clients = std::make_shared<Clients>()](
-                        regions::RegionNumber to, std::size_t replica, web::Request request,
-                        std::chrono::milliseconds silence, regions::Transport::Done done) {
+  const auto listen = [region = plant.region, base_port, &context, tls = credentials.has_value(),
+                       access = access_as_replica(credentials), clients = std::make_shared<Clients>()](
+                          regions::RegionNumber to, std::size_t replica, web::Request request,
+                          std::chrono::milliseconds silence, regions::Transport::Done done,
+                          http::OnBody on_body) {
     const RegionAddress::Replica& at = region->all[to].replicas[replica];
     const std::string url = runtime::url_at(
         at.address, runtime::port_in_region(region->all[to], replica, at.stated_port, base_port), tls);
@@ -25,6 +26,10 @@ regions::Transport region_transport(const Plant& plant, std::uint16_t base_port,
     http::Client& client = clients->by_url.try_emplace(url, context, url, access).first->second;
     lock.unlock();
     vouch_for_caller(request);
+    client.send(std::move(request), std::move(done), silence, std::move(on_body));
+  };
+  const auto send = [listen](regions::RegionNumber to, std::size_t replica, web::Request request,
+                             std::chrono::milliseconds silence, regions::Transport::Done done) {
     // Read as it comes, so that a long list over a long link is not taken for silence.
     const auto body = std::make_shared<std::string>();
     const auto finish = [body, done = std::move(done)](http::Result result) {
@@ -32,11 +37,11 @@ regions::Transport region_transport(const Plant& plant, std::uint16_t base_port,
       if (result.response && result.response->status == 200) result.response->body = std::move(*body);
       done(std::move(result));
     };
-    client.send(std::move(request), finish, silence, [body](std::string_view part) {
-      return body->append(part).size() <= http::Access().reply_bytes;
-    });
+    listen(to, replica, std::move(request), silence, finish,
+           [body](std::string_view part) { return body->append(part).size() <= http::Access().reply_bytes; });
   };
-  return {send, [&context](std::function<void()> task) { boost::asio::post(context, std::move(task)); }};
+  return {send, [&context](std::function<void()> task) { boost::asio::post(context, std::move(task)); },
+          listen};
 }
 
 }  // namespace fabric::launch

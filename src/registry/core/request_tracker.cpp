@@ -78,7 +78,8 @@ void RequestTracker::submit(SalvoRequest request, SalvoCallback done) {
   }
   apply_limits(request);
   if (!request.dry_run && !context_.state.history().knows(digest(request.id))) {
-    if (!is_beyond_limits(request)) return wait_for_entry(std::move(request), false, std::move(done));
+    if (request.span || !is_beyond_limits(request))
+      return wait_for_entry(std::move(request), false, std::move(done));
     done = leave_id_free(request, std::move(done));
     if (!context_.state.history().knows(digest(request.id)))
       return wait_for_entry(std::move(request), false, std::move(done));

@@ -1,4 +1,5 @@
 #include "base/time/utc.h"
+#include "plant/region.h"
 #include "web/api/json_text.h"
 #include "web/console/endpoints.h"
 
@@ -78,6 +79,11 @@ std::string write_catalog(const Site& site) {
   JsonText json;
   write_rate(json.open('{').key("name").text(plant.name), plant.house_rate);
   json.key("time_zone").text(plant.time_zone.name()).key("tai_offset").number(kTaiMinusUtc / 1s);
+  if (plant.region) {
+    json.key("region").text(plant.region->name()).key("regions").open('[');
+    for (const RegionAddress& each : plant.region->all) json.text(each.name);
+    json.close(']');
+  }
   json.key("allow_faults").flag(plant.allow_faults);
   const auto simulated = [](const Process& process) { return !process.removed && !process.clock.host; };
   json.key("simulated_clocks").number(std::ranges::count_if(plant.processes, simulated));

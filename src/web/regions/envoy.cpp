@@ -95,6 +95,14 @@ void Envoy::send_to(RegionNumber to, std::size_t replica, web::Request request, 
       std::move(done));
 }
 
+void Envoy::listen(RegionNumber to, std::size_t turn, web::Request request, Nanos silence,
+                   http::OnBody on_body, Transport::Done done) {
+  if (!transport_.listen) return done({.error = "it cannot be listened to"});
+  transport_.listen(
+      to, (favourites_[to] + turn) % region_->all[to].replicas.size(), as_passed_on(to, std::move(request)),
+      std::chrono::ceil<std::chrono::milliseconds>(silence), std::move(done), std::move(on_body));
+}
+
 void Envoy::send_to_all(RegionNumber to, web::Request request, Nanos silence, Transport::Done done) {
   const auto settles = [](const http::Result& each) { return each.response && is_final(*each.response); };
   const auto choose = [self = shared_from_this(), to, settles, done = std::move(done)](Answers answers) {

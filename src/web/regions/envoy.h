@@ -22,6 +22,11 @@ struct Transport {
   std::function<void(RegionNumber, std::size_t replica, web::Request, std::chrono::milliseconds, Done)> send;
 
   std::function<void(std::function<void()>)> post;  // off the machine's thread
+
+  // As `send`, for a reply that goes on, whose bytes are given as they come. A simulation has none.
+  std::function<void(RegionNumber, std::size_t replica, web::Request, std::chrono::milliseconds, Done,
+                     http::OnBody)>
+      listen = {};
 };
 
 class Envoy : public std::enable_shared_from_this<Envoy> {
@@ -36,6 +41,9 @@ class Envoy : public std::enable_shared_from_this<Envoy> {
   void send_to_all(RegionNumber to, web::Request request, Nanos silence, Transport::Done done);
   void send_to(RegionNumber to, std::size_t replica, web::Request request, Nanos silence,
                Transport::Done done);
+
+  void listen(RegionNumber to, std::size_t turn, web::Request request, Nanos silence, http::OnBody on_body,
+              Transport::Done done);
 
   // What can do without a region waits only briefly for one that was silent when it was last asked.
   Nanos unless_silent(RegionNumber region, Nanos patience);

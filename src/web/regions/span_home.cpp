@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/digest.h"
+#include "control/users.h"
 #include "registry/planning/context.h"
 #include "web/regions/span_answer.h"
 
@@ -23,6 +24,8 @@ struct Home::Poll {
   Respond respond;
   PlantTime began;
   int awaited = 0;
+  bool is_on_record = false;
+  bool is_forbidden = false;               // some of it, to its sender
   std::vector<std::string> dry_runs = {};  // by part
 };
 
@@ -90,7 +93,13 @@ void Home::on_vote(const std::shared_ptr<Poll>& poll, int place, const http::Res
   if (is_doomed) span.set_refusal("all routes were required, and " + part.left_out());
   const bool is_decided =
       place == 0 && (vote.on_record() || vote.refusal() == static_cast<std::uint32_t>(Refusal::id_reused));
-  poll->awaited = (is_doomed && !span.dry_run()) || is_decided ? 0 : poll->awaited - 1;
+  poll->is_on_record = poll->is_on_record || is_decided;
+  poll->is_forbidden =
+      poll->is_forbidden ||
+      std::ranges::any_of(vote.routes(),
+                          [](const pb::Span::Route& route) { return is_forbidden(route.refusal()); }) ||
+      is_forbidden(vote.reason());
+  poll->awaited = (is_doomed && !span.dry_run() && !poll->is_forbidden) || is_decided ? 0 : poll->awaited - 1;
   if (poll->awaited == 0) member_->envoy->post([self = shared_from_this(), poll] { self->decide(*poll); });
 }
 
@@ -99,7 +108,14 @@ void Home::decide(const Poll& poll) try {
   const auto is_in = [](const pb::Span::Part& part) { return part.left_out().empty(); };
   if (std::ranges::none_of(span.parts(), is_in) && span.refusal().empty())
     span.set_refusal(span.parts(0).left_out());
-  if (span.dry_run()) return poll.respond(join_dry_runs(span, poll.dry_runs, member_->plant()));
+  // What its sender may not take uses up no id, or anyone who could guess one could have another's salvo
+  // refused.
+  const bool is_turned_away = poll.is_forbidden && !poll.is_on_record && !span.refusal().empty();
+  if (span.dry_run() || is_turned_away) {
+    web::Response answer = join_dry_runs(span, poll.dry_runs, member_->plant());
+    if (is_turned_away) answer.status = 403;
+    return poll.respond(std::move(answer));
+  }
   span.clear_regions();
   for (const pb::Span::Part& part : span.parts()) {
     if (is_in(part) || part.region() == span.home()) span.add_regions(part.region());

@@ -12,6 +12,7 @@
 #include "web/api/origins.h"
 #include "web/http/error.h"
 #include "web/http/server.h"
+#include "web/regions/events.h"
 #include "web/regions/lists.h"
 #include "web/regions/records.h"
 #include "web/regions/relay.h"
@@ -225,17 +226,17 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
 
   template <Listed listed>
   void list(const Call& call, const web::Reply& reply) {
-    const Note note =
-        gather(plant_.region->all.size(), [self = shared_from_this(), call, reply](Answers answers) {
-          // Last, so that its rows are not aged by the wait.
-          self->relay.answer_here(call.request, [self, call, reply,
-                                                 answers = std::move(answers)](const auto& build) {
+    ask_others(call.request, {}, [self = shared_from_this(), call, reply](Answers answers) {
+      // Last, so that its rows are not aged by the wait.
+      self->relay.answer_here(
+          call.request, [self, call, reply, answers = std::move(answers)](const auto& build) {
             reply([self, call, answers, build] { return self->stale_.join(listed, call, build(), answers); });
           });
-        });
-    for (RegionNumber region = 0; region < plant_.region->all.size(); ++region)
-      relay.is_own(region) ? note(region, {})
-                           : relay.ask(region, call.request, std::bind_front(note, region));
+    });
+  }
+
+  void events(const Call& call, web::Reply reply) {
+    follow_all(relay, stale_, shared_from_this(), call.request, std::move(reply));
   }
 
   void between_regions(const Call& call, const web::Reply& reply) {
@@ -251,6 +252,30 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
       if (const auto region = directory_.region_of(name)) regions.insert(*region);
     }
     return regions;
+  }
+
+  // Rows that have waited for another region's silence might say `live` of what no longer is, so they are
+  // read again. `earlier` is empty the first time.
+  void ask_others(const web::Request& request, const Answers& earlier,
+                  const std::function<void(Answers)>& done) {
+    constexpr Nanos kLongestWait = 300ms;
+    spanning_->with_time([=, self = shared_from_this()](PlantTime began) {
+      const Note note = gather(self->plant_.region->all.size(), [=](Answers answers) {
+        if (!earlier.empty()) return done(std::move(answers));
+        self->spanning_->with_time([=, answers = std::move(answers)](PlantTime now) {
+          now - began > kLongestWait ? self->ask_others(request, answers, done) : done(answers);
+        });
+      });
+      for (RegionNumber region = 0; region < self->plant_.region->all.size(); ++region) {
+        const bool has_failed =
+            !earlier.empty() && !(earlier[region].response && earlier[region].response->status == 200);
+        if (self->relay.is_own(region) || has_failed) {
+          note(region, has_failed ? earlier[region] : http::Result{});
+        } else {
+          self->relay.ask(region, request, std::bind_front(note, region));
+        }
+      }
+    });
   }
 
   // Once any region says that the salvo has a home, that answers for it, and no other region is waited for.
@@ -369,6 +394,7 @@ Routers routes_of(const std::shared_ptr<WholePlant>& front) {
       &Of::joined<join_rows>);
   add(whole, "GET", {"/api/v1/history"}, &Of::joined<join_history>);
   add(whole, "GET", {"/api/v1/history/{id}", "/api/v1/saved/{name}"}, &Of::joined<join_one>);
+  add(whole, "GET", {"/api/v1/events"}, &Of::events);
   add(whole, "GET", {"/api/v1/as-run"}, &Of::as_run);
   add(whole, "PUT", {"/api/v1/saved/{name}"}, &Of::save);
   add(whole, "POST", {"/api/v1/saved/{name}/fire"}, &Of::needs_region);
