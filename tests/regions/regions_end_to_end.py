@@ -89,7 +89,8 @@ class EndToEnd(unittest.TestCase):
         browser.driver.get(plant.url + "/#regions")
 
         def heading(region: str) -> str:
-            return str(browser.run(f"return document.querySelector('[data-region={region}] h2')?.innerText"))
+            found = f"document.querySelector('[data-region={region}] h2')"
+            return str(browser.run(f"return {found}?.textContent"))
 
         wait_until(lambda: "6 live" in heading("north"), "the far region is listed")
         for region in "east", "north":

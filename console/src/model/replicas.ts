@@ -24,7 +24,7 @@ export class Replicas {
   current = location.origin;
   plantTime: () => number | undefined = () => undefined; // as the page reckons it
   private others: string[] = [];
-  private region: string | null = null; // the page shows one, so its undo, fires and cancels mean that one
+  region?: string; // the page shows one, so its undo, fires and cancels mean that one
 
   get token(): string {
     return sessionStorage.getItem("token") ?? "";
@@ -58,7 +58,7 @@ export class Replicas {
       timeout = 1500,
       url = this.current,
       deadline,
-      region = this.region ?? undefined,
+      region = this.region,
     }: Options = {},
   ): Promise<Response> {
     const headers = new Headers();
@@ -74,7 +74,6 @@ export class Replicas {
   async ask<Body>(path: string, options?: Options): Promise<Answer<Body> | undefined> {
     try {
       const response = await this.send(path, options);
-      if (!options?.region) this.region ??= response.headers.get("Fabric-Region");
       return {
         status: response.status,
         body: (await response.json()) as Answer<Body>["body"],

@@ -45,6 +45,7 @@ export class Session {
   ) {
     const { replicas } = desk;
     this.replicas = replicas;
+    replicas.region = catalog.plant.region;
     this.preset = desk.preset;
     this.shelf = desk.shelf;
     this.notices = desk.notices;
