@@ -257,6 +257,10 @@ paths:
     get:
       operationId: listGateways
       summary: Every gateway, as its node last reported it
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {name: site, in: query, description: Patterns for its node's site, schema: {type: string}}
+        - {name: status, in: query, description: "Statuses, separated by commas", schema: {type: string}}
       responses:
         "200":
           description: A stale gateway has no figures. Counts are from its start
@@ -1018,6 +1022,15 @@ components:
           properties:
             stored_ms: {type: number, description: When this replica applied its entry}
             frame_ms: {type: [number, "null"]}
+            pick:
+              description: Of an open salvo, when the leader chose or heard its frame, and what kept that from being sooner
+              type: object
+              additionalProperties: false
+              required: [made_ms, set_by, node]
+              properties:
+                made_ms: {type: number}
+                set_by: {enum: [way, written, order, hold_ups, bound, node]}
+                node: {type: string}
             waited_for:
               description: The last node to be ready, once all have reported or have had a second to
               type: object
