@@ -33,7 +33,20 @@ Only the last was built. The others' figures are counts of one-way trips of 45 m
 
 ## Figures
 
-See the drills.
+`three-hubs-across`, simulated on seeds 1 to 6: 291 salvos of four or six routes, from operators in every hub, beside each hub's own takes. None was refused or split. Times are from the sending to the last output's new frame, in ms.
+
+| | Salvos | Median, by seed | Slowest |
+|---|---|---|---|
+| `any`, own hub's sources | 79 | 165 to 194 | 213 |
+| `all`, own hub's sources | 97 | 175 to 199 | 218 |
+| `any`, with other hubs' sources | 47 | 160 to 197 | 213 |
+| `all`, with other hubs' sources | 68 | 200 to 208 | **259** |
+| a hub's own single takes, on other destinations | 1,086 | | 29 |
+
+`three-hubs-across-mishaps`, on seeds 1 to 10, has 969 salvos, cues and cancels on the destinations that the hubs' own takes use. About every 5 s a hub is cut off, or its leader killed or frozen, at a step that the seed draws.
+No promise was broken. 62 were refused, 30 left a region out, and 6 had a region cut late, each beside a fault that accounts for it. The slowest own take took 85 ms: one whose destination has a part logged waits for that frame, and leaders were being lost.
+
+The first drill also passed once as real processes on one machine. There the tie lines are delayed but HTTP is not, so its times (42 ms at most, and 139 with far sources) say only what the processes add. No salvo of more than six routes has been timed.
 
 ## What stands in the way
 
