@@ -1227,4 +1227,21 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `models/regions.pml` | Rewritten for the protocol that was built. `VOTE_FIRST` and `OLD_VOTES` are gone with their rules: the answer now waits for every part to be logged (`ACK_FIRST`), and a part whose hold has ended is planned afresh. Three rules are new. |
 | `Running.WhatIsNotBuiltIsRefused`, `WhatIsAnotherRegionsIsNotCalledUnknown`, `regions.EndToEnd` | They demanded refusals of what is now built: a salvo across regions, and locks, saves, delays and history of another region. `Across.*` demands the results. The refusals are still demanded of a request that names the wrong region. |
 | The judge's `Salvo::is_part` | A region's judge neither times a part of a salvo across regions nor asks for the cause of its refusal. `across_check.cpp` does both, across the regions. No salvo that it judged before is affected. |
+
+## With fallbacks
+
+Not yet read by another.
+
+| Test | Change |
+|---|---|
+| `launch.venue`, the capture | It failed once, with the commentary's words in it. Its socket heard every interface until it was bound, and the gallery sends those words on loopback. Alone, beside 10,000 packets a second on loopback, 40 of 200 such sockets held one. Opened with no protocol, none of 200 did. It still takes every frame on the cable. |
+| `cli.Users`, a refused take's id | The known issue is an ordinary test. |
+| judge: `no_fallback` after a restart | Three seeds failed it wrongly. It now allows a node that restarts the documented second and link offset, whether or not it wrote a frame without routes. Before, a route that had never played was excused for good. |
+| judge: fallbacks | Only a destination that names them may play one. Such a frame counts as lost, and is excused only within the wait to return after its route's own excuse. Where timing is not promised, a lasting mute of that kind is longer by that wait. A refusal for capacity may count their flows. |
+| Eleven known issues of `DeadNode`, `SetBack`, `GoneBack`, `DescribedSalvo`, `RestedLog` and `GrownLog` | They are ordinary tests, and two demand more. A new known issue has the cut whose sync the power cut overtakes. |
+| `Gallery.APressThatLostItsQuorum*` | It is ordinary, and demands the reason too. Its request now says that it is a panel's, as a real press does. |
+| `Blemishes`, `UnheardCue.IsNotedOnce*` | They follow the new interfaces, with the same demands. Their replicas acknowledge numbers, and not reports. |
+| `cli.HandOver`'s stalled disk | The journal exists from the start, so the pipe takes its place, and stalls the open and not the write. It expects the same failure. |
+| Five known issues of `OtherFile`, `LostChange` and `DroppedUnseen` | They are ordinary tests, with the same assertions. |
+| `RecoveryWithoutANode.ItGetsTheRecoveredRouteIfItHasRestarted` | It demanded that a restart lose an acknowledged take. It now does so only on an empty disk, and a new test demands that the take is kept otherwise. |
 | `Arming.ANearCueDoesNotWait...` and `LaterTakesKeepTheirOrder...` | They required a later take to wait for the armed salvo. They now require it to cut first, and the salvo's route to be `replaced` and not undo it. |

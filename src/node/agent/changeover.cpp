@@ -21,6 +21,14 @@ bool is_loss_of_source(Mark mark) {
   return mark == Mark::missing || mark == Mark::incomplete || mark == Mark::other_stream;
 }
 
+// A take that misses this frame also leaves the route as it is, but nobody asked for that route.
+bool is_taken_again(const Crosspoint& crosspoint, FrameNumber frame) {
+  const Flows route(crosspoint.active()->begin(), crosspoint.active()->end());
+  return std::ranges::any_of(crosspoint.timeline().takes, [&](const Take& take) {
+    return take.frame == frame && !take.repair && !take.yields && changes_nothing(route, take.flows);
+  });
+}
+
 }  // namespace
 
 Changeover::Changeover(DestinationId id, const Destination& spec, MediaAccess& media)
@@ -94,7 +102,8 @@ RouteChoice Changeover::choose(const Crosspoint& crosspoint, RouteChoice routed,
   const Rank on = standin_.rank;
   const auto here = [&](Rank rank, FrameNumber at) { return is_here(crosspoint, *routed.route, rank, at); };
   // A take's frame shows the take, or its record would be false. One that changes nothing ends the wait.
-  cuts_ = routed.route != crosspoint.active() && (*routed.route != *crosspoint.active() || here(0, frame));
+  cuts_ = routed.route != crosspoint.active() &&
+          (*routed.route != *crosspoint.active() || (is_taken_again(crosspoint, frame) && here(0, frame)));
   if (cuts_ || (on == 0 && failure_ == Failure::none) || SABOTAGED("never-falls-back")) return routed;
 
   // A slate is here sooner than a source from afar, which is given until the frame is due. But a source that
@@ -118,7 +127,7 @@ RouteChoice Changeover::choose(const Crosspoint& crosspoint, RouteChoice routed,
   for (Rank rank = 0; rank < on; ++rank) {
     if (health_[rank].here && health_[rank].well_since) return take(rank);
   }
-  for (Rank rank = on + 1; rank <= fallbacks_.size(); ++rank) {
+  for (std::size_t rank = on + 1; rank <= fallbacks_.size(); ++rank) {
     if (look(rank)) return take(rank);
   }
   if (look(on)) return take(on);
