@@ -1224,6 +1224,9 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `Picking.ACueThatFollowsAnUnheardPickIsNotUndone` | It required a route's frame before its salvo's, which was the fault. `ANodeDoesNotPickForItselfAroundACue` has the same events, and requires both to cut as answered. |
 | `Hedging.KnownIssueATakeOnAHealthyNode...` | An ordinary test, with 50 ms for 100, and a change of leader. |
 | `SharedPort.Limit*`, `NextGuest` and the renamed sender | The limit's case now demands silence, in `GuestsInTurn`. What is left of it, on one stated host, is a known issue. The others follow a documented change: a guest on the last one's host plays only with a `source_ip`, so they state one. The renamed sender must also stay silent without it. |
+| `models/regions.pml` | Rewritten for the protocol that was built. `VOTE_FIRST` and `OLD_VOTES` are gone with their rules: the answer now waits for every part to be logged (`ACK_FIRST`), and a part whose hold has ended is planned afresh. Three rules are new. |
+| `Running.WhatIsNotBuiltIsRefused`, `WhatIsAnotherRegionsIsNotCalledUnknown`, `regions.EndToEnd` | They demanded refusals of what is now built: a salvo across regions, and locks, saves, delays and history of another region. `Across.*` demands the results. The refusals are still demanded of a request that names the wrong region. |
+| The judge's `Salvo::is_part` | A region's judge neither times a part of a salvo across regions nor asks for the cause of its refusal. `across_check.cpp` does both, across the regions. No salvo that it judged before is affected. |
 
 ## With fallbacks
 
