@@ -27,8 +27,8 @@ constexpr int kFilesForACard = 64;
 
 struct Fitting {
   std::vector<ProcessOptions> cards;
-  std::vector<std::size_t> lane_of;  // by card
-  std::size_t media_bytes = 0;
+  std::vector<std::size_t> lane_of;      // by card
+  std::vector<std::size_t> media_bytes;  // likewise
   bool real_time = false;
 };
 
@@ -54,7 +54,7 @@ Fitting fit(const ChassisOptions& options) {
                              .name = name,
                              .real_time = options.real_time,
                              .free_cpu = options.free_cpu});
-    fitting.media_bytes += static_cast<std::size_t>(estimated.memory[id]);
+    fitting.media_bytes.push_back(static_cast<std::size_t>(estimated.memory[id]));
     fitting.real_time |= options.real_time && !routes_between_hosts(*plant, id);
   }
   fitting.lane_of = lanes_for(*plant, estimated, ids, runtime::allowed_cpus().size());
@@ -64,8 +64,9 @@ Fitting fit(const ChassisOptions& options) {
 // Each card has a thread on whose stack it lives, and which otherwise only waits for its end.
 class Cards {
  public:
-  Cards(const Fitting& fitting, runtime::Chassis& chassis, Origin& origin)
+  Cards(const Fitting& fitting, runtime::Chassis& chassis, runtime::CardPages& memory, Origin& origin)
       : chassis_(chassis),
+        memory_(memory),
         origin_(origin),
         starting_(std::ssize(runtime::allowed_cpus())),
         started_(std::ssize(fitting.cards)) {
@@ -89,7 +90,11 @@ class Cards {
   static void stop_all() { kill(getpid(), SIGTERM); }
 
   bool live(const ProcessOptions& options, std::size_t card) {
-    log_name = options.name;
+    const auto work_for_it = [&] {
+      log_name = options.name;
+      memory_.use(card);
+    };
+    work_for_it();
     starting_.acquire();  // a few at a time, since each loads the whole plant for a moment
     std::once_flag once;
     const auto make_way = [&] {
@@ -101,7 +106,7 @@ class Cards {
     try {
       const bool moves = run_card(options, origin_, [&](runtime::Loop& loop, Machine& machine) {
         make_way();
-        loop.run(machine, chassis_, card, [&] { log_name = options.name; });
+        loop.run(machine, chassis_, card, work_for_it);
       });
       make_way();
       if (moves) stop_all();
@@ -114,6 +119,7 @@ class Cards {
   }
 
   runtime::Chassis& chassis_;
+  runtime::CardPages& memory_;
   Origin& origin_;
   std::counting_semaphore<> starting_;
   std::latch started_;
@@ -130,16 +136,17 @@ bool run_cards(const ChassisOptions& options, Origin& origin) {
   raise_file_limit(kFilesForACard * static_cast<int>(fitting.cards.size()));
   runtime::adopt_time_anchor(options.plant.dir);
   runtime::gather_hot_code();
-  runtime::HugePages media_memory(fitting.media_bytes);
+  runtime::keep_heap_still();
+  runtime::CardPages media_memory(fitting.media_bytes);
   if (fitting.real_time) runtime::run_in_real_time(runtime::Urgency::media);
   runtime::Chassis chassis(fitting.lane_of);
-  media_memory.make_ready();
   runtime::run_in_turn();
   runtime::keep_self_to(cpus);
-  Cards cards(fitting, chassis, origin);
+  Cards cards(fitting, chassis, media_memory, origin);
   cards.await_start();
   if (fitting.real_time) runtime::run_in_real_time(runtime::Urgency::control);  // it takes the lanes' locks
   runtime::trim_heap();
+  media_memory.make_ready();
   runtime::run_in_turn();
   spdlog::info("{} cards run on {} lanes", fitting.cards.size(), std::ranges::max(fitting.lane_of) + 1);
   return cards.await_end();
