@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Prints the cores, clean frames and failed takes of whole plants under the judge, a line for each case.
 
-A case may be followed by `+udp`, for no shared memory, and by `+chassis`. To compare two builds, run this in
-turn with FABRIC_BUILD set to each.
+A case may be followed by `+udp`, for no shared memory. To compare two builds, run this in turn with
+FABRIC_BUILD set to each.
 """
 import argparse
 import json
@@ -19,7 +19,7 @@ from plants import BUILD, ROOT
 
 HD_FLOWS = 4
 HD_GBIT = 1920 * 1080 * 20 * 50 / 1e9
-SWITCHES = {"udp": "FABRIC_NO_SHARED_MEMORY", "chassis": "FABRIC_CHASSIS"}
+SWITCHES = {"udp": "FABRIC_NO_SHARED_MEMORY"}
 DRILLS = {"larkspur": "match-day", "many-nodes": "many-nodes", "small-national": "small-national"}
 
 

@@ -112,7 +112,6 @@ pid_t PlantProcesses::start_as_up_would(const std::string& name, const std::vect
 void PlantProcesses::kill(ProcessId process) {
   Child& child = processes_[process];
   if (child.pid == 0) return;
-  check_alone(process);
   cpu_of_the_dead_ += usage_of(child.pid).cpu_seconds;
   kill_and_wait(std::exchange(child.pid, 0));
   child.paused = false;
@@ -127,7 +126,6 @@ void PlantProcesses::kill_all() {
 void PlantProcesses::set_paused(ProcessId process, bool paused) {
   Child& child = processes_[process];
   if (child.pid == 0) return;
-  check_alone(process);
   ::kill(child.pid, paused ? SIGSTOP : SIGCONT);
   child.paused = paused;
 }
@@ -156,31 +154,20 @@ std::vector<ProcessId> PlantProcesses::crashed() const {
   return dead;
 }
 
-// The cards of a chassis share one.
-std::set<pid_t> PlantProcesses::pids() const {
-  std::set<pid_t> pids;
-  for (const Child& child : processes_) pids.insert(child.pid);
-  pids.erase(0);
-  return pids;
-}
-
-void PlantProcesses::check_alone(ProcessId process) const {
-  if (std::ranges::count(processes_, processes_[process].pid, &Child::pid) > 1)
-    throw std::invalid_argument(plant_.processes[process].name +
-                                " runs in a chassis, and cannot be stopped alone");
-}
-
 Usage PlantProcesses::usage() const {
   Usage total = usage_of(up_);
   total.cpu_seconds += cpu_of_the_dead_;
-  for (const pid_t pid : pids()) total += usage_of(pid);
+  for (const Child& child : processes_) {
+    if (child.pid != 0) total += usage_of(child.pid);
+  }
   return total;
 }
 
 // Without real-time priority it counts a fifth more.
 double PlantProcesses::load_seconds() const {
   double seconds = cpu_of_the_dead_;
-  for (const pid_t pid : pids()) seconds += std::chrono::duration<double>(cpu_time_of(pid)).count();
+  for (const Child& child : processes_)
+    seconds += child.pid != 0 ? std::chrono::duration<double>(cpu_time_of(child.pid)).count() : 0;
   const auto is_real_time = [](const Child& child) {
     return child.pid != 0 && sched_getscheduler(child.pid) == SCHED_RR;
   };

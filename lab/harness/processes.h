@@ -48,8 +48,6 @@ class PlantProcesses {
     std::string url;
   };
 
-  std::set<pid_t> pids() const;
-  void check_alone(ProcessId process) const;
   pid_t start_as_up_would(const std::string& name, const std::vector<std::string>& argv);
 
   const Plant& plant_;

@@ -7,7 +7,6 @@
 #include <array>
 #include <fstream>
 #include <map>
-#include <set>
 
 #include "host/runtime/pin.h"
 #include "host/runtime/priority.h"
@@ -155,8 +154,7 @@ void StallWatch::read_queues(const std::stop_token& stop) {
 
 std::vector<pid_t> StallWatch::followed() {
   const std::lock_guard held(mutex_);
-  const std::set<pid_t> distinct(processes_.begin(), processes_.end());  // the cards of a chassis share one
-  return {distinct.begin(), distinct.end()};
+  return processes_;
 }
 
 std::vector<Window> StallWatch::finish() {

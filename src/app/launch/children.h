@@ -39,7 +39,6 @@ class Children {
     bool clean = false;
     std::string name;
     bool killed = false;
-    bool was_card = false;  // of a chassis, and so has no successor
   };
 
   // Those that have ended since the last call.

@@ -3,7 +3,6 @@
 #include <CLI/CLI.hpp>
 #include <regex>
 
-#include "app/launch/chassis_process.h"
 #include "app/launch/credentials_command.h"
 #include "app/launch/gateways.h"
 #include "app/launch/join.h"
@@ -57,17 +56,6 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
   command.add_flag("--json", options.json, "Print and log one JSON object a line");
 }
 
-void add_running_options(CLI::App& command, PlantOptions& plant, bool& real_time,
-                         std::optional<int>& free_cpu) {
-  command.add_flag("--as-kept", plant.as_kept,
-                   "Run the plant as --dir last had it, even if its file is edited");
-  command.add_flag("!--no-real-time", real_time, "Take no real-time priority");
-  command.add_option("--free-cpu", free_cpu, "Write to disk from this CPU, and move no media on it")
-      ->check(CLI::Range(0, 1023));
-  command.add_option("--started", plant.started_ns, "When simulated drift began, in TAI nanoseconds")
-      ->check(CLI::NonNegativeNumber);
-}
-
 void add_role(CLI::App& app, Role role, const std::string& description, int& exit_code) {
   auto options = std::make_shared<ProcessOptions>(ProcessOptions{.role = role});
   CLI::App& command = *app.add_subcommand(std::string(name_of(role)), description);
@@ -75,33 +63,27 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
                  " PLANT.toml --name NAME --dir run --base-port 7000");
   add_plant_options(command, options->plant);
   add_name(command, options->name);
-  add_running_options(command, options->plant, options->real_time, options->free_cpu);
+  command.add_flag("--as-kept", options->plant.as_kept,
+                   "Run the plant as --dir last had it, even if its file is edited");
   command.add_option("--reserve-mib", options->reserve_mib, "Memory for media, to make ready at the start");
+  command.add_flag("!--no-real-time", options->real_time, "Take no real-time priority");
   command.add_flag("--real-time", options->insist_on_real_time,
                    "Take it even as a router in a plant of several hosts");
   command.add_option("--cpu", options->cpu, "Move media on this CPU while it has time to spare")
       ->check(CLI::Range(0, 1023));
+  command.add_option("--free-cpu", options->free_cpu, "Write to disk from this CPU, and move no media on it")
+      ->check(CLI::Range(0, 1023));
   command.add_option("--spare-cpus", options->spare_cpus, "Do all other work on these CPUs, such as 6,7")
       ->delimiter(',')
       ->check(CLI::Range(0, 1023));
+  command
+      .add_option("--started", options->plant.started_ns, "When simulated drift began, in TAI nanoseconds")
+      ->check(CLI::NonNegativeNumber);
   if (role == Role::node) {
     command.add_flag(std::string(messages::kTakeOverFlag), options->take_over,
                      "Take over from the process that now runs this node, with no frame lost");
   }
   command.callback([options, &exit_code] { exit_code = run_process(*options); });
-}
-
-void add_chassis(CLI::App& app, int& exit_code) {
-  auto options = std::make_shared<ChassisOptions>();
-  CLI::App& command = *app.add_subcommand(kChassis, "Run several routers and nodes in one process");
-  command.footer("Example:\n  fabric chassis PLANT.toml --names NAME,NAME --dir run --base-port 7000");
-  add_plant_options(command, options->plant);
-  command.add_option("--names", options->names, "Their names in the plant file, with commas between")
-      ->required()
-      ->delimiter(',')
-      ->allow_extra_args(false);
-  add_running_options(command, options->plant, options->real_time, options->free_cpu);
-  command.callback([options, &exit_code] { exit_code = run_chassis(*options); });
 }
 
 void add_gateway(CLI::App& app) {
@@ -121,8 +103,6 @@ void add_up(CLI::App& app, int& exit_code) {
   command.add_option("--for", options->seconds, "Stop after playing for this many seconds")
       ->check(CLI::PositiveNumber);
   command.add_flag("--restart", options->restart, "Start a process again if it dies");
-  command.add_flag("--chassis", options->chassis, "Run the routers and nodes in one process, to save CPU")
-      ->envname("FABRIC_CHASSIS");
   command.add_option("--host", options->host,
                      "Start only the processes that the plant file puts on this host");
   command.callback([options, &exit_code] {
@@ -174,7 +154,6 @@ void add_commands(CLI::App& app, int& exit_code) {
   add_role(app, Role::registry, "Run one replica of the registry", exit_code);
   add_role(app, Role::router, "Run one router", exit_code);
   add_role(app, Role::node, "Run one node", exit_code);
-  add_chassis(app, exit_code);
   add_gateway(app);
 }
 

@@ -78,10 +78,8 @@ class QueuedSink final : public spdlog::sinks::sink {
         }) {}
 
   void log(const spdlog::details::log_msg& entry) override {
-    spdlog::details::log_msg named = entry;
-    if (!log_name.empty()) named.logger_name = {log_name.data(), log_name.size()};
     const std::lock_guard lock(mutex_);
-    queue_.add(line_of(*formatter_, named));
+    queue_.add(line_of(*formatter_, entry));
   }
 
   void flush() override { queue_.flush(); }

@@ -19,9 +19,6 @@ class ProcessLog {
   ~ProcessLog();
 };
 
-// In a chassis: the card that this thread is working for, whose name its lines then bear.
-inline thread_local std::string_view log_name;
-
 // Events go to standard output as JSON. As text, trouble goes to standard error.
 class Herald {
  public:

@@ -1,8 +1,6 @@
 #include "app/launch/placement.h"
 
 #include <algorithm>
-#include <cmath>
-#include <limits>
 #include <numeric>
 #include <utility>
 
@@ -83,22 +81,6 @@ std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std
     if (!placed.empty()) return placed;
   }
   return {};
-}
-
-// Fewer lanes share more wake-ups, and more leave room for a salvo. Two can stand in for each other.
-std::vector<std::size_t> lanes_for(const Plant& plant, const Estimate& estimate,
-                                   std::span<const ProcessId> cards, std::size_t cpus) {
-  constexpr double kLaneLoad = 0.3;
-  const double load = media_load(plant, estimate, cards);
-  const auto wanted = std::max<std::size_t>(2, std::ceil(load / kLaneLoad));
-  std::vector<int> lanes(std::min({wanted, cpus, cards.size()}));
-  std::iota(lanes.begin(), lanes.end(), 0);
-  const double even = load / static_cast<double>(lanes.size());
-  const std::map<ProcessId, int> placed =
-      pack(group(plant, cards, estimate, even), lanes, std::numeric_limits<double>::infinity());
-  std::vector<std::size_t> lane_of(cards.size());
-  std::ranges::transform(cards, lane_of.begin(), [&](ProcessId card) { return placed.at(card); });
-  return lane_of;
 }
 
 std::optional<int> cpu_to_leave_free(const Plant& plant, std::span<const ProcessId> here,

@@ -17,10 +17,6 @@ namespace fabric::launch {
 std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here,
                                std::span<const int> cpus);
 
-// For a chassis on so many CPUs: the lane of each of `cards`, in their order.
-std::vector<std::size_t> lanes_for(const Plant& plant, const Estimate& estimate,
-                                   std::span<const ProcessId> cards, std::size_t cpus);
-
 // The cores that the processes `here` need for media, by the estimate.
 double media_load(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here);
 

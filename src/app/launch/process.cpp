@@ -57,6 +57,17 @@
 namespace fabric::launch {
 namespace {
 
+// A replica holds a connection to every process, which in a large plant is more than the usual soft limit.
+void raise_file_limit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  // Once there are threads, each doubling of the table of files holds up its caller for tens of milliseconds.
+  constexpr int kRoomForShards = 1023;
+  const runtime::Descriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kRoomForShards));
+}
+
 ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
   const auto found = plant.process_ids.find(options.name);
   if (found == plant.process_ids.end()) {
@@ -66,6 +77,15 @@ ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
   if (role != options.role)
     throw std::invalid_argument(fmt::format("{} is a {}", options.name, name_of(role)));
   return found->second;
+}
+
+// Between hosts, the kernel and any tunnel move each datagram in ordinary threads, which a router's bursts
+// would hold up. journal/across-machines.md has the runs.
+bool routes_between_hosts(const Plant& plant, ProcessId self) {
+  const Process& process = plant.processes[self];
+  return process.role == Role::router && std::ranges::any_of(plant.processes, [&](const Process& other) {
+           return !other.removed && other.host != process.host;
+         });
 }
 
 // What is kept of a plant lies scattered among the remains of its loading, and holds their pages. A new
@@ -88,16 +108,6 @@ std::shared_ptr<Plant> packed(const Plant& plant) {
 void give_back_heap(const ProcessOptions& options) {
   if (options.real_time) runtime::run_in_real_time(runtime::Urgency::control);
   runtime::trim_heap();
-}
-
-// Only once the process has started, so as not to add to the peak of that.
-void settle_memory(const ProcessOptions& options, runtime::HugePages& media_memory, bool waits) {
-  // A replica's large replies would fault their pages in each time.
-  if (options.role != Role::registry) runtime::keep_heap_tight();
-  give_back_heap(options);
-  runtime::gather_hot_code();
-  media_memory.make_ready();
-  if (waits) media_memory.await_ready();
 }
 
 runtime::LoopOptions loop_options(const ProcessOptions& process, const Credentials& credentials,
@@ -147,14 +157,23 @@ std::jthread look_out(Lookout lookout, const editions::Editions& editions,
       });
 }
 
+[[noreturn]] void start_again(Origin origin) {
+  std::erase(origin.argv, messages::kTakeOverFlag);
+  if (std::ranges::count(origin.argv, "--as-kept") == 0) origin.argv.emplace_back("--as-kept");
+  std::vector<char*> argv(origin.argv.size() + 1);
+  std::ranges::transform(origin.argv, argv.begin(), [](std::string& word) { return word.data(); });
+  runtime::keep_to(origin.cpus);
+  execv(argv[0], argv.data());
+  throw std::system_error(errno, std::generic_category(), "cannot start " + origin.argv[0] + " again");
+}
+
 // Returns whether it stopped in order to start again, on the edition that the folder now holds.
-bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in_chassis = nullptr) {
+bool run_until_stopped(ProcessOptions options, Origin& origin) {
   const sigset_t stop_signals = block_stop_signals();
   if (!options.take_over && !console::outlast_crash(stop_signals)) return false;
-  std::optional<ProcessLog> process_log;
-  if (!in_chassis) process_log.emplace(options.name, options.plant.json);
+  const ProcessLog process_log(options.name, options.plant.json);
   std::optional<runtime::LeanLoading> loading;
-  if (options.role != Role::registry && !in_chassis) loading.emplace();
+  if (options.role != Role::registry) loading.emplace();
   std::shared_ptr<Plant> first = edition_before_crash(options);
   if (first) options.plant.as_kept = true;
   if (!first) first = starting_edition(options.plant, !options.take_over);
@@ -170,17 +189,13 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
   check_no_log_is_left(options.plant, *first, {self});
   if (routes_between_hosts(*first, self) && !options.insist_on_real_time) options.real_time = false;
   keep_what_is_needed(*first, self);
-  if (options.role != Role::registry) first = packed(*first);
+  if (loading) first = packed(*first);
   Plant& plant = *first;
   loading.reset();
-  std::optional<runtime::HugePages> media_memory;
-  if (!in_chassis) {
-    constexpr int kRoomForShards = 1024;
-    runtime::trim_heap();
-    raise_file_limit(kRoomForShards);
-    media_memory.emplace(options.reserve_mib << 20);
-    runtime::adopt_time_anchor(options.plant.dir);
-  }
+  runtime::trim_heap();
+  raise_file_limit();
+  runtime::HugePages media_memory(options.reserve_mib << 20);
+  runtime::adopt_time_anchor(options.plant.dir);
   std::optional<Inheritance> inheritance;
   if (options.take_over) inheritance.emplace(options, origin);
 
@@ -191,7 +206,6 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
   if (options.role == Role::registry) heap.emplace(plant);
   if (options.role == Role::registry) runtime::run_promptly();
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
-  boost::asio::post(worker.context(), [name = log_name] { log_name = name; });
   const runtime::LoopOptions for_loop = loop_options(options, credentials, inheritance);
   runtime::Loop loop(plant, self, for_loop);
   if (plant.replicas == std::vector{self}) inherit_log(options.plant.dir, plant);
@@ -228,7 +242,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
           },
       .tidy =
           [&] {
-            if (!in_chassis) give_back_heap(options);  // which would hold up every card, once for each
+            give_back_heap(options);
             runtime::run_in_turn();  // or that thread would build the next edition ahead of requests
           },
       .on_removed =
@@ -306,7 +320,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
   std::optional<Door> door;
   const auto open_doors = [&] {
     server.emplace(worker.context(), where, handler);
-    if (options.role != Role::node || in_chassis) return;  // only a whole process can hand over
+    if (options.role != Role::node) return;
     door.emplace(Door::Surroundings{
         options, origin, epoch_ns(for_loop.plant_start), loop, dynamic_cast<NodeRole&>(*role.machine),
         worker.context(), [&] {
@@ -336,11 +350,16 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
 
   if (!inheritance) note_run(options, plant);  // a successor may yet be refused, for its file
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
-  const bool big =
-      may_carry_big_pictures(plant, self);  // which would overrun its sockets before it caught up
-  if (media_memory) settle_memory(options, *media_memory, big || inheritance);
-  if (big) loop.expect_big_pictures();
+  if (!replica) runtime::keep_heap_tight();  // a replica's large replies would fault their pages in each time
+  give_back_heap(options);
+  runtime::gather_hot_code();
+  media_memory.make_ready();                  // only now, so as not to add to the peak of starting
+  if (may_carry_big_pictures(plant, self)) {  // which would overrun its sockets before it had caught up
+    media_memory.await_ready();
+    loop.expect_big_pictures();
+  }
   if (inheritance) {
+    media_memory.await_ready();
     if (const std::string failure = inheritance->take_over(loop, dynamic_cast<NodeRole&>(*role.machine));
         !failure.empty()) {
       runtime::run_in_turn();
@@ -359,7 +378,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
   std::jthread lookout;  // `up` has its own
   if (origin.guardian.get() < 0 || !is_occupied_by_up(options.plant.dir))
     lookout = look_out({plant, options.plant, credentials}, *role.editions, move);
-  in_chassis ? in_chassis(loop, *role.machine) : loop.run(*role.machine, take_place(options));
+  loop.run(*role.machine, take_place(options));
   // Giving its memory back takes a while, and others have media to move on this CPU.
   runtime::run_in_turn();
   worker.stop();
@@ -373,42 +392,6 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
 }
 
 }  // namespace
-
-// A replica holds a connection to every process, which in a large plant is more than the usual soft limit.
-void raise_file_limit(int expected) {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-  // Once there are threads, each doubling of the table of files holds up its caller for tens of milliseconds.
-  const auto last = static_cast<int>(std::min<rlim_t>(expected, files.rlim_max)) - 1;
-  const runtime::Descriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last));
-}
-
-// Between hosts, the kernel and any tunnel move each datagram in ordinary threads, which a router's bursts
-// would hold up. journal/across-machines.md has the runs.
-bool routes_between_hosts(const Plant& plant, ProcessId self) {
-  const Process& process = plant.processes[self];
-  return process.role == Role::router && std::ranges::any_of(plant.processes, [&](const Process& other) {
-           return !other.removed && other.host != process.host;
-         });
-}
-
-void start_again(Origin origin) {
-  std::erase(origin.argv, messages::kTakeOverFlag);
-  if (std::ranges::count(origin.argv, "--as-kept") == 0) origin.argv.emplace_back("--as-kept");
-  std::vector<char*> argv(origin.argv.size() + 1);
-  std::ranges::transform(origin.argv, argv.begin(), [](std::string& word) { return word.data(); });
-  runtime::keep_to(origin.cpus);
-  execv(argv[0], argv.data());
-  throw std::system_error(errno, std::generic_category(), "cannot start " + origin.argv[0] + " again");
-}
-
-bool run_card(const ProcessOptions& options, Origin& origin, const RunLoop& run_loop) {
-  const bool moves = run_until_stopped(options, origin, run_loop);
-  if (!moves) note_clean_stop(options);
-  return moves;
-}
 
 int run_process(const ProcessOptions& options) {
   Origin origin;

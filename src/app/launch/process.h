@@ -2,20 +2,11 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "plant/plant.h"
-
-namespace fabric::runtime {
-class Loop;
-}
-
-namespace fabric {
-class Machine;
-}
 
 namespace fabric::launch {
 
@@ -60,16 +51,5 @@ struct ProcessOptions {
 
 // Returns 0 after SIGINT or SIGTERM. Throws, with the cause, if the process cannot start.
 int run_process(const ProcessOptions& options);
-
-struct Origin;
-using RunLoop = std::function<void(runtime::Loop& loop, Machine& machine)>;
-
-// The same as one card of a chassis, which looks after all that a process has only one of. Returns whether it
-// stopped in order to start again.
-bool run_card(const ProcessOptions& options, Origin& origin, const RunLoop& run_loop);
-
-void raise_file_limit(int expected);
-bool routes_between_hosts(const Plant& plant, ProcessId self);
-[[noreturn]] void start_again(Origin origin);
 
 }  // namespace fabric::launch

@@ -13,7 +13,6 @@
 #include <iostream>
 #include <sstream>
 
-#include "app/launch/occupants.h"
 #include "app/launch/succession_messages.h"
 #include "app/launch/timing.h"
 #include "host/runtime/priority.h"
@@ -30,8 +29,7 @@ constexpr Nanos kTimeToRestart = messages::kTimeToStart + 30s;
 runtime::LocalSocket knock(const std::filesystem::path& dir, const std::string& node) {
   auto socket = runtime::LocalSocket::connect(messages::doors(dir) / node);
   if (!socket)
-    throw std::runtime_error(fmt::format("no node named \"{}\" is running from {}{}", node, dir.string(),
-                                         is_name_occupied(dir, node) ? " in a process of its own" : ""));
+    throw std::runtime_error(fmt::format("no node named \"{}\" is running from {}", node, dir.string()));
   return std::move(*socket);
 }
 

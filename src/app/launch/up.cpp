@@ -7,7 +7,6 @@
 #include <fstream>
 
 #include "app/launch/access.h"
-#include "app/launch/chassis_process.h"
 #include "app/launch/children.h"
 #include "app/launch/edition.h"
 #include "app/launch/gateways.h"
@@ -39,8 +38,6 @@ constexpr const char* kNewPlantHint =
     ". A new plant plays once each of its hosts has answered. To do without some, start the replicas' hosts "
     "with --new-plant";
 
-constexpr const char* kChassisChild = "the chassis";  // no process has such a name
-
 fs::path listing_path(const PlantOptions& options) { return options.dir / "plant.json"; }
 fs::path early_listing_path(const PlantOptions& options) { return options.dir / "starting.json"; }
 
@@ -53,22 +50,20 @@ PlantOptions pinned(PlantOptions options) {
   return options;
 }
 
-// `who` is the flag that says which processes, and its value.
-std::vector<std::string> argv_of(const fs::path& program, std::string_view command,
-                                 const std::pair<const char*, std::string>& who,
+std::vector<std::string> argv_of(const fs::path& program, const Process& process,
                                  const PlantOptions& options) {
-  std::vector<std::string> argv{program, std::string(command), options.plant_file};
+  std::vector<std::string> argv{program, std::string(name_of(process.role)), options.plant_file};
   const auto add = [&](const char* flag, const auto& value) {
     argv.insert(argv.end(), {flag, fmt::to_string(value)});
   };
-  add(who.first, who.second);
+  add("--name", process.name);
   add("--dir", options.dir.string());
   add("--base-port", options.base_port);
   add("--seed", options.seed);
   if (!options.region.empty()) add("--region", options.region);
   add("--started", options.started_ns);
   if (!options.credentials.empty()) add("--credentials", options.credentials.string());
-  if (options.as_run_days && command == name_of(Role::registry)) add("--as-run-days", *options.as_run_days);
+  if (options.as_run_days && process.role == Role::registry) add("--as-run-days", *options.as_run_days);
   argv.emplace_back("--as-kept");
   if (options.kernel_forwarding) argv.emplace_back("--kernel-forwarding");
   if (options.test_signal) argv.emplace_back("--test-signal");
@@ -93,7 +88,6 @@ class Supervisor {
         plant_(std::move(plant)),
         options_(pinned(options.plant)),
         host_(options.host),
-        uses_chassis_(options.chassis),
         here_(processes_on(*plant_, options.host)),
         credentials_(credentials_for(*plant_, here_, options_.credentials)),
         layout_(*plant_, options_.base_port),
@@ -119,13 +113,11 @@ class Supervisor {
     estimate_ = estimate(*plant_, !options_.no_shared_memory, options_.udp_links);
     check_buffers();
     // Other regions may share the host, and would choose the same CPUs.
-    if (!plant_->region && !uses_chassis_) cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
+    if (!plant_->region) cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
     spare_cpus_ = left_over(cpus_, runtime::allowed_cpus());
     free_cpu_ = cpu_to_leave_free(*plant_, here_, runtime::allowed_cpus());
     check_room();
-    std::vector<ProcessId> others = here_;
-    start_chassis(others);
-    for (const ProcessId id : others) start(id);
+    for (const ProcessId id : here_) start(id);
     gateways_.follow(*plant_, host_, children_);
     write_whole(early_listing_path(options_), json::object{{"processes", listing_}});
     unheard_ = here_;
@@ -249,12 +241,11 @@ class Supervisor {
   // Those that have ended for good. The door of a node's successor may open a moment after the node has gone.
   std::vector<Children::Ending> reap() {
     std::vector<Children::Ending> endings = children_.reap();
-    end_cards(endings);
     tend_gateways(endings);
     std::erase_if(endings, [&](const Children::Ending& ending) {
       const auto id = plant_->process_ids.find(ending.name);
       if (id == plant_->process_ids.end()) return ending.clean;
-      if (plant_->processes[id->second].role != Role::node || ending.was_card) return false;
+      if (plant_->processes[id->second].role != Role::node) return false;
       if (ending.clean || ending.killed)
         awaiting_successor_.emplace_back(ending, true_now() + timing::kTimeToSucceed);
       return ending.clean || ending.killed;
@@ -268,20 +259,6 @@ class Supervisor {
     if (restarts_) plan_restarts(*restarts_, endings);
     if (start_added()) update_listing();
     return endings;
-  }
-
-  // They all end with the chassis.
-  void end_cards(std::vector<Children::Ending>& endings) {
-    const auto chassis = std::ranges::find(endings, kChassisChild, &Children::Ending::name);
-    if (chassis == endings.end()) return;
-    Children::Ending ending = std::move(*chassis);
-    endings.erase(chassis);
-    ending.was_card = true;
-    for (std::string& card : std::exchange(cards_, {})) {
-      ending.name = std::move(card);
-      endings.push_back(ending);
-      endings.back().account = fmt::format("{}, with its chassis: {}", ending.name, ending.account);
-    }
   }
 
   // No gateway's failure may end the plant, even as it starts.
@@ -384,7 +361,6 @@ class Supervisor {
       const bool votes = before->processes[id].role == Role::registry;
       children_.dismiss(name, votes ? std::nullopt : std::optional(timing::kTimeToLeave));
       std::erase(to_start_, id);
-      std::erase(cards_, name);
       listing_.erase(
           std::remove_if(listing_.begin(), listing_.end(),
                          [&](const json::value& each) { return each.at("name").as_string() == name; }),
@@ -403,24 +379,15 @@ class Supervisor {
 
   // Returns whether it started any.
   bool start_added() {
-    const auto must_wait = [&](ProcessId id) {
-      const std::string& name = plant_->processes[id].name;
-      return children_.runs(name) || (uses_chassis_ && is_name_occupied(options_.dir, name));
-    };
-    const auto free = std::stable_partition(to_start_.begin(), to_start_.end(), must_wait);
-    std::vector<ProcessId> ids(free, to_start_.end());
-    to_start_.erase(free, to_start_.end());
-    const bool any = !ids.empty();
-    const auto attempt = [&](const auto& action) {
-      try {
-        action();
-      } catch (const std::exception& error) {
-        cannot_follow(error);
-      }
-    };
-    attempt([&] { start_chassis(ids); });
-    for (const ProcessId id : ids) attempt([&] { start(id); });
-    return any;
+    return std::erase_if(to_start_, [&](ProcessId id) {
+             if (children_.runs(plant_->processes[id].name)) return false;
+             try {
+               start(id);
+             } catch (const std::exception& error) {
+               cannot_follow(error);
+             }
+             return true;
+           }) > 0;
   }
 
   void tell_edition() const {
@@ -460,51 +427,20 @@ class Supervisor {
         {{"cores", load}, {"cpus", cpus}});
   }
 
-  std::vector<std::string> argv_for(ProcessId id) const {
+  void start(ProcessId id) {
     const Process& process = plant_->processes[id];
-    std::vector<std::string> argv =
-        argv_of(program_, name_of(process.role), {"--name", process.name}, options_);
+    std::vector<std::string> argv = argv_of(program_, process, options_);
     if (const auto mib = static_cast<int>(estimate_.memory[id] / (1 << 20)); mib > 0) {
       argv.insert(argv.end(), {"--reserve-mib", std::to_string(mib)});
     }
     if (overfull_ && process.role != Role::registry) argv.emplace_back("--no-real-time");
     if (free_cpu_) argv.insert(argv.end(), {"--free-cpu", std::to_string(*free_cpu_)});
-    if (cpus_.contains(id)) argv.insert(argv.end(), {"--cpu", std::to_string(cpus_.at(id))});
+    if (cpus_.contains(id)) argv.insert(argv.end(), {"--cpu", std::to_string(cpus_[id])});
     if (!spare_cpus_.empty())
       argv.insert(argv.end(), {"--spare-cpus", fmt::to_string(fmt::join(spare_cpus_, ","))});
-    return argv;
-  }
-
-  void start(ProcessId id) {
-    const std::string& name = plant_->processes[id].name;
-    fs::create_directories(runtime::data_path(options_.dir, name));
-    list(id, children_.start(name, argv_for(id), runtime::log_path(options_.dir, name)));
-  }
-
-  // Takes its cards out of `ids`. What is added while it runs has a process of its own.
-  void start_chassis(std::vector<ProcessId>& ids) {
-    const auto is_card = [&](ProcessId id) { return plant_->processes[id].role != Role::registry; };
-    if (!uses_chassis_ || children_.runs(kChassisChild) || std::ranges::count_if(ids, is_card) < 2) return;
-    std::vector<ProcessId> cards;
-    std::ranges::copy_if(ids, std::back_inserter(cards), is_card);
-    std::erase_if(ids, is_card);
-    cards_.clear();
-    for (const ProcessId id : cards)
-      fs::create_directories(
-          runtime::data_path(options_.dir, cards_.emplace_back(plant_->processes[id].name)));
-    std::vector<std::string> argv =
-        argv_of(program_, kChassis, {"--names", fmt::to_string(fmt::join(cards_, ","))}, options_);
-    if (overfull_) argv.emplace_back("--no-real-time");
-    if (free_cpu_) argv.insert(argv.end(), {"--free-cpu", std::to_string(*free_cpu_)});
-    const pid_t pid = children_.start(kChassisChild, argv, runtime::log_path(options_.dir, kChassis));
-    for (const ProcessId id : cards) list(id, pid);
-  }
-
-  // A card's `argv` would start it in a process of its own.
-  void list(ProcessId id, pid_t pid) {
-    const Process& process = plant_->processes[id];
-    const std::vector<std::string> argv = argv_for(id);
     const fs::path data = runtime::data_path(options_.dir, process.name);
+    fs::create_directories(data);
+    const pid_t pid = children_.start(process.name, argv, runtime::log_path(options_.dir, process.name));
     json::object entry{{"name", process.name}, {"role", name_of(process.role)},
                        {"pid", pid},           {"argv", json::value_from(argv)},
                        {"url", url_of(id)},    {"data_dir", data.string()}};
@@ -543,8 +479,6 @@ class Supervisor {
   PlantOptions options_;
   Herald herald_{options_.json};
   std::string host_;
-  bool uses_chassis_;
-  std::vector<std::string> cards_;  // of the chassis, while it runs
   bool spans_hosts_ = !host_.empty();
   fs::file_time_type edition_seen_;
   std::string last_failure_;

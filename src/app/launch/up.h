@@ -12,11 +12,6 @@ struct UpOptions {
   std::string host;      // starts only the processes on this machine; empty means all
   double seconds = 0;    // how long to play; 0 means until SIGINT or SIGTERM
   bool restart = false;  // a process that dies
-
-  // One process for the routers and nodes. It saves about a quarter of their CPU. It is off because a crash
-  // then takes all of them, both planes included, and its nodes cannot hand over. Turn it on for a host that
-  // is short of CPU and whose outputs are covered elsewhere. See journal/chassis.md.
-  bool chassis = false;
 };
 
 // Writes DIR/plant.json once the plant plays, and removes it on stopping. Throws, with the cause, if the

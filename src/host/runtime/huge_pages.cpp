@@ -114,29 +114,4 @@ void HugePages::give_back(std::unique_lock<LendingMutex>& lock) {
   for (const Extent extent : unused) extents_.give(extent);
 }
 
-CardPages::CardPages(std::span<const std::size_t> expected) {
-  for (const std::size_t bytes : expected) {
-    HugePages& pages = pages_.emplace_back(bytes);
-    by_start_[pages.bytes_.data()] = &pages;
-  }
-  std::pmr::set_default_resource(this);
-}
-
-CardPages::~CardPages() { std::pmr::set_default_resource(nullptr); }
-
-void CardPages::make_ready() {
-  for (HugePages& pages : pages_) pages.make_ready();
-}
-
-void* CardPages::do_allocate(std::size_t size, std::size_t alignment) {
-  return in_use != nullptr ? in_use->do_allocate(size, alignment)
-                           : std::pmr::new_delete_resource()->allocate(size, alignment);
-}
-
-// Any of them gives back to the heap what is not its own.
-void CardPages::do_deallocate(void* address, std::size_t size, std::size_t alignment) {
-  const auto below = by_start_.lower_bound(address);
-  (below != by_start_.end() ? *below->second : pages_.front()).do_deallocate(address, size, alignment);
-}
-
 }  // namespace fabric::runtime

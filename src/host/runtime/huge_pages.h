@@ -2,10 +2,8 @@
 // little and a virtual machine's TLB misses are slow.
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <chrono>
 #include <condition_variable>
-#include <deque>
 #include <memory_resource>
 #include <mutex>
 #include <thread>
@@ -30,8 +28,6 @@ class HugePages final : private std::pmr::memory_resource {
   void await_ready();
 
  private:
-  friend class CardPages;
-
   void* do_allocate(std::size_t size, std::size_t alignment) override;
   void do_deallocate(void* address, std::size_t size, std::size_t alignment) override;
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
@@ -51,26 +47,6 @@ class HugePages final : private std::pmr::memory_resource {
   bool real_time_ = false;
   std::uint64_t large_frees_ = 0;  // since memory was last given back
   std::jthread keeper_;
-};
-
-// In a chassis each card has its own. Were they to share one, a salvo's new feeds would queue for its lock.
-class CardPages final : private std::pmr::memory_resource {
- public:
-  explicit CardPages(std::span<const std::size_t> expected);  // by card
-  ~CardPages() override;
-
-  // The calling thread takes that card's memory from now on. One that has named no card takes the heap's.
-  void use(std::size_t card) { in_use = &pages_[card]; }
-  void make_ready();
-
- private:
-  void* do_allocate(std::size_t size, std::size_t alignment) override;
-  void do_deallocate(void* address, std::size_t size, std::size_t alignment) override;
-  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
-
-  static inline thread_local HugePages* in_use = nullptr;
-  std::deque<HugePages> pages_;
-  boost::container::flat_map<const void*, HugePages*, std::greater<>> by_start_;
 };
 
 }  // namespace fabric::runtime

@@ -144,7 +144,9 @@ void Loop::reopen_sockets(std::optional<Plane> plane) {
 void Loop::post_load(TrueTime now) {
   cpu_set_t cpus{};
   pin_ ? void(cpus = pin_->anywhere()) : void(sched_getaffinity(0, sizeof cpus, &cpus));
-  occupancy_.review(now, chassis_ != nullptr ? chassis_->cpu_time(card_) : process_cpu_time(), cpus);
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  occupancy_.review(now, to_nanos(used), cpus);
   if (kernel_) kernel_->review_load(now, cpus, occupancy_.share());
 }
 
@@ -165,25 +167,6 @@ void Loop::run(Machine& machine, const std::optional<Pin>& pin) {
   for (; running_; urgent = sleep(plan))
     standby_thread_ ? standby_thread_->lead(turn, !pin_->crowded()) : void(turn());
   if (standby_thread_) standby_thread_->stop();
-  stop_workers();
-}
-
-void Loop::run(Machine& machine, Chassis& chassis, std::size_t card,
-               const std::function<void()>& before_each_turn) {
-  chassis_ = &chassis;
-  card_ = card;
-  Sleep plan;
-  chassis.run(card, sleeper_.descriptor(), [&](bool stirred) {
-    before_each_turn();
-    const bool urgent = note_causes(stirred ? sleeper_.sleep(0ns) : 0, plan);
-    if (plan.called) links_.meet_neighbours();
-    plan_sleep(step(machine, urgent), plan);
-    return Chassis::Rest{plan.until, !plan.hears_links, !running_};
-  });
-  stop_workers();
-}
-
-void Loop::stop_workers() {
   if (disk_) disk_->stop();
   if (aside_) aside_->stop();
   if (forked_) forked_->stop();
@@ -258,11 +241,6 @@ bool Loop::sleep(Sleep& plan) {
   const TrueTime woke = true_now();
   if (woke - from > kShortestSleep) slept_ = woke;
   if (pin_) pin_->woke(woke, woke - plan.until, plan.cpu_share);
-  return note_causes(causes, plan);
-}
-
-// Likewise.
-bool Loop::note_causes(unsigned causes, Sleep& plan) {
   if ((causes & Sleeper::bell) != 0) mailbox_.silence_bell();
   plan.called = (causes & Sleeper::neighbours) != 0;
   return !plan.hears_links || (causes & Sleeper::sockets) != 0;
@@ -389,7 +367,6 @@ void Loop::count(const CounterSink& sink) const {
   sink("cpu_too_busy", pin_ ? pin_->releases() : 0);
   sink("precedence_given_up", precedence_ ? precedence_->times_given_up() : 0);
   sink("turns_by_understudy", standby_thread_ ? standby_thread_->turns() : 0);
-  if (chassis_ != nullptr) sink("turns_by_other_lanes", chassis_->turns_by_others(card_));
   sink("overflows_under_low_limit", buffers_.blamed());
   sink("helpers_called", shards_.helpers_called());
   sink("turns_by_shards", shards_.turns());

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "base/io/lending_mutex.h"
-#include "host/runtime/chassis.h"
 #include "host/runtime/control_detour.h"
 #include "host/runtime/control_inbox.h"
 #include "host/runtime/control_network.h"
@@ -55,10 +54,6 @@ class Loop final : public Io, public TrunkRooms {
 
   // A pinned thread has a standby thread, so the machine may be run by either, one at a time.
   void run(Machine& machine, const std::optional<Pin>& pin = {});
-
-  // The same, on the threads of a chassis.
-  void run(Machine& machine, Chassis& chassis, std::size_t card,
-           const std::function<void()>& before_each_turn);
 
   // For any thread.
   void stop();
@@ -146,8 +141,6 @@ class Loop final : public Io, public TrunkRooms {
   TrueTime step(Machine& role, bool urgent);
   void plan_sleep(TrueTime wanted, Sleep& plan);
   bool sleep(Sleep& plan);
-  bool note_causes(unsigned causes, Sleep& plan);
-  void stop_workers();
   void watch_sockets();
   void tend_sockets(TrueTime now);
   void follow_interfaces(const InterfaceNumbers& numbers);
@@ -203,8 +196,6 @@ class Loop final : public Io, public TrunkRooms {
   TrueTime slept_;
   std::optional<StandbyThread> standby_thread_;
   std::uint64_t wake_ups_ = 0;
-  Chassis* chassis_ = nullptr;
-  std::size_t card_ = 0;
 };
 
 }  // namespace fabric::runtime

@@ -14,12 +14,6 @@ constexpr std::int32_t kPostLifeMs = 500;  // then its process has ended, or is 
 
 }  // namespace
 
-Nanos process_cpu_time() {
-  timespec used{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  return to_nanos(used);
-}
-
 Occupancy::Occupancy(const std::filesystem::path& dir, ProcessId self, std::size_t processes)
     : memory_(open_shared(load_board_path(dir), kMaxProcesses * sizeof(Post))),
       board_(reinterpret_cast<std::atomic<Post>*>(memory_->bytes().data()), processes),

@@ -15,8 +15,6 @@
 
 namespace fabric::runtime {
 
-Nanos process_cpu_time();
-
 class Occupancy {
  public:
   Occupancy(const std::filesystem::path& dir, ProcessId self, std::size_t processes);

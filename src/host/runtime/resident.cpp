@@ -18,12 +18,6 @@ void keep_heap_tight() {
   mallopt(M_TRIM_THRESHOLD, kMostKeptAtTop);
 }
 
-void keep_heap_still() {
-  mallopt(M_TOP_PAD, 32 << 20);
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 1 << 30);
-}
-
 LeanLoading::LeanLoading() { mallopt(M_MMAP_THRESHOLD, 64 << 10); }
 LeanLoading::~LeanLoading() { mallopt(M_MMAP_THRESHOLD, 4 << 20); }
 

@@ -16,10 +16,6 @@ void trim_heap();
 // From now on `free` gives those back too. By default it keeps megabytes there.
 void keep_heap_tight();
 
-// From now on the heap grows in large steps and does not shrink by itself. Each change to the memory map
-// waits for any thread that is touching pages, and then holds up every other.
-void keep_heap_still();
-
 // While this lives, a large block goes back when it is freed. A table that grows otherwise leaves each of its
 // earlier sizes behind as a hole in the heap.
 struct LeanLoading {

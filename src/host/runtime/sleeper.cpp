@@ -26,7 +26,7 @@ void Sleeper::watch_sockets(std::vector<int> descriptors) {
 }
 
 unsigned Sleeper::sleep(Nanos longest) const {
-  std::array<epoll_event, 64> events;  // any more are reported by the next call
+  std::array<epoll_event, 8> events;  // any more are reported by the next call
   const timespec timeout = to_timespec(longest);
   const int ready = epoll_pwait2(events_.get(), events.data(), events.size(), &timeout, nullptr);
   if (ready < 0 && errno != EINTR) checked(ready, "cannot sleep by epoll_pwait2, which needs Linux 5.11");

@@ -17,8 +17,6 @@ class Sleeper {
   void watch(int descriptor, Cause cause);
   void watch_sockets(std::vector<int> descriptors);  // in place of those before, even during a sleep
 
-  int descriptor() const { return events_.get(); }  // readable when any cause is
-
   // Returns the causes that are readable.
   unsigned sleep(Nanos longest) const;
 

@@ -19,12 +19,6 @@ inline constexpr Nanos kPrecedenceReview = 10ms;  // a few times in the longest 
 inline constexpr Nanos kThreadSearch = 1s;        // threads seldom start, and listing them is costly
 inline constexpr Nanos kLongestCpuBurst = 40ms;   // several big salvos
 
-// A chassis's lanes.
-inline constexpr Nanos kLanePatience = 1ms;    // a hop's time: a turn that is later than this misses a slot
-inline constexpr Nanos kLaneSlack = 100us;     // by which a turn is put off to share a wake-up
-inline constexpr Nanos kLaneDeafness = 200us;  // the longest that a busy one goes without looking for joins
-inline constexpr Nanos kLongestLaneSleep = 20ms;  // so that one with idle cards still helps the others
-
 // Threads for big pictures.
 inline constexpr Nanos kShortestShardRest = 2ms;  // so that each wake-up finds a batch
 // A flood must leave the machine time to poll.

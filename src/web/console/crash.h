@@ -1,7 +1,6 @@
 // A crash that the process comes back from, since nothing else restarts the processes of a demo.
 #pragma once
 
-#include <atomic>
 #include <csignal>
 
 #include "base/time/instant.h"
@@ -13,9 +12,6 @@ inline constexpr Nanos kFaultLife = 10s;
 // Replaces the process with a new start of itself. As in a kill, every thread stops where it is, sockets
 // close and memory is lost. Call it on the main thread, which keeps the process tied to its parent.
 void crash();
-
-// In a process that runs several routers and nodes, where one cannot crash alone.
-inline std::atomic<bool> shares_its_process = false;
 
 // At the start of a process: after such a crash, stays dead for kFaultLife. False if told to stop meanwhile.
 bool outlast_crash(const sigset_t& stop_signals);

@@ -54,8 +54,6 @@ void add_faults(api::Router& router, const Site& site, Peers& peers) {
     inject(site, peers, {.kind = FaultKind::clock_step, .targets = {process}, .amount = kClockStep}, reply);
   });
   add({"POST", "/console/faults/kill"}, [&](const api::Call&, const web::Reply& reply) {
-    if (shares_its_process)
-      throw api::BadRequest("it runs in a chassis, whose other cards would die with it");
     reply(under_way());
     // After the reply has had time to leave.
     const auto timer = std::make_shared<boost::asio::steady_timer>(site.context, 20ms);
