@@ -12,12 +12,15 @@ Each page records a design decision: the problem, the options with their figures
 - [Being ready at the frame: stalls, loss, backfill and floods](ready-at-the-frame.md), with [`first-packets`](../experiments/first-packets)
 - [Trunks, joins and backfill](trunks.md)
 - [Backfill from far venues](far-backfill.md)
+- [Cold takes on narrow lines](narrow-lines.md)
+- [Regions on separate machines](regions-on-machines.md)
 - [Slots, in place of one tick for the plant](slots.md), with [`slots`](../experiments/slots)
 - [Appointments, and a node's wake-ups](appointments.md), with [`slots`](../experiments/slots)
 - [Runs: fewer bytes, fewer times](runs.md), with [`single-packets`](../experiments/single-packets), [`held-runs`](../experiments/held-runs)
 - [What a calm match day costs against 0.6.0](calm-cost.md)
 - [Compressed pictures as opaque frames](compressed-pictures.md)
 - [Gateways](gateways.md)
+- [Fallbacks, and alarms for content](fallback.md)
 - [Running the remote match](remote-match.md)
 - [A process keeps its ports](kept-ports.md)
 - [Channel maps](channel-maps.md)
@@ -77,6 +80,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Each node's account in the as-run log](as-run-accounts.md)
 - [Announcing an epoch](announcing-an-epoch.md)
 - [Noting aired takes on a node's disk](noting-aired-takes.md)
+- [A node's journal, and periods of the plant's time](nodes-journal.md)
 - [Stopping an all-or-nothing salvo, and what else a lock met](stopping-whole.md)
 - [A saved salvo meets a lock](yielding-to-locks.md)
 - [A level that the source lacks](lacking-levels.md)
@@ -115,6 +119,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Changing credentials on air](credentials.md)
 - [Encrypted links, and venues that dial in](venues.md)
 - [People have names and limits](named-users.md)
+- [Bookings](bookings.md)
 - [The console](console.md)
 - [The console airs only what was chosen](console-slips.md)
 - [What Enter means in a search](console-search.md)

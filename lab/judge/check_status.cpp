@@ -26,7 +26,7 @@ class AcceptedTakes {
       const auto took_over = [&](const Take* other) {
         return !other->named.empty() && other->planned < take->planned && !other->precedes(*take);
       };
-      if (take->replaced && std::ranges::any_of(timeline, took_over)) continue;
+      if (take->taken_over && std::ranges::any_of(timeline, took_over)) continue;
       if (take->state == Take::State::accepted && !take->named.empty() && !take->salvo->may_be_cancelled() &&
           !tape.runs().empty())
         entries_.push_back({take, take->planned, tape.due(take->planned)});
@@ -93,6 +93,14 @@ class RowCheck {
     if (row_.protection == Protection::both && !reaches(wanted, last(kLiveWithin), false)) {
       accuse("P6", "false_protection", "it showed both planes, and one had had no path for 3 s");
     }
+  }
+
+  void check_fallback() {
+    for (const FrameSpan& run : tape_.from(answer_.asked - kLiveWithin)) {
+      if (std::min(run.due, run.seen) > answer_.answered + kLateAfter) break;
+      if (run.flaw == Flaw::unread || (run.fallback != 0 && run.fallback_marks == 0)) return;
+    }
+    accuse("P4", "false_fallback", "it had not output a fallback for 3 s");
   }
 
   // Never saying `live` or `both` would be true, and useless.
@@ -270,6 +278,7 @@ void check_row(Hearing& hearing, const StatusAnswer& answer, DestinationId id, c
   if (answer.answered > hearing.finished) return;  // the witnesses had stopped watching the outputs
   RowCheck row(hearing, answer, id);
   if (status == Status::live) row.check_live(takes);
+  if (status == Status::fallback) row.check_fallback();
   if (must_be_settled) row.check_settled();
 }
 

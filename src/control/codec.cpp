@@ -23,6 +23,7 @@ Take decode(const pb::Take& take) {
           .closing = take.closing(),
           .aired = take.aired(),
           .yields = take.yields(),
+          .press = take.press(),
           .late = take.late(),
           .notice = static_cast<std::uint16_t>(take.notice()),
           .awaited = take.awaited() & kAllLevels,
@@ -92,6 +93,20 @@ void append_tags(google::protobuf::RepeatedPtrField<pb::RouteTags>& out, std::si
   pb::RouteTags& added = *out.Add();
   added.set_route(route);
   encode(tags, *added.mutable_tags());
+}
+
+void encode(const Standin& standin, pb::Standin& out) {
+  append_flows(*out.mutable_flows(), standin.flows);
+  out.set_rank(standin.rank);
+  out.set_cause(static_cast<std::uint32_t>(standin.cause));
+  out.set_level(standin.level);
+  out.set_returning(standin.returning);
+}
+
+Standin decode(const pb::Standin& standin) {
+  return {decode_flows(standin.flows()), static_cast<std::uint8_t>(standin.rank()),
+          decode_enum(standin.cause(), kLastMark), static_cast<std::uint8_t>(standin.level()),
+          standin.returning()};
 }
 
 void encode(const Era& era, pb::Era& out) {
@@ -294,6 +309,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_closing(take.closing);
   out.set_aired(take.aired);
   out.set_yields(take.yields);
+  out.set_press(take.press);
   out.set_route(take.route);
   out.set_notice(take.notice);
   out.set_awaited(take.awaited);

@@ -67,6 +67,7 @@ class Contacts {
         message.mutable_report()->set_edition(edition_);
         message.mutable_report()->set_version(program_version());
         message.mutable_report()->set_users_version(users_->version());
+        users_->report_lost_revocations(*message.mutable_report());
         add_lateness(now, replica, *message.mutable_report());
         add_unanswering(*message.mutable_report());
         send(replica, message);
@@ -85,8 +86,6 @@ class Contacts {
 
   // For a report. `oldest` is when its oldest unanswered request came.
   Nanos open_for(const Io& io, std::optional<SteadyTime> oldest) const;
-
-  std::uint64_t held_by_most() const;  // the latest report that a majority of the replicas have taken in
 
   const std::shared_ptr<KnownUsers>& users() const { return users_; }
 

@@ -74,7 +74,7 @@ SIGNAL = """-re -f lavfi -i "color=black:s=160x90:r=25,drawbox=c=white:t=fill:en
     aevalsrc='sin(2*PI*1000*t)*lt(mod(t,1),0.04)/2':s=44100[out1]" -threads 1 -c:a aac -g 25"""
 
 
-class WithFfmpeg(unittest.TestCase):
+class WithGateways(unittest.TestCase):
     def setUp(self) -> None:
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory()))
         *self.ports, self.way_in, self.way_out = free_ports(16)
@@ -112,6 +112,8 @@ class WithFfmpeg(unittest.TestCase):
         wait_until(has_them, f"{name} has {wanted}")
         return rows[-1]
 
+
+class WithFfmpeg(WithGateways):
     def beeps_after_flashes(self) -> list[float]:
         said = subprocess.run(
             shlex.split("ffmpeg -nostdin -copyts -i back.ts -vf blackdetect=d=0.5 "
@@ -176,6 +178,15 @@ class WithFfmpeg(unittest.TestCase):
         self.await_status("outward", reason="nobody has called")
         self.ffmpeg(f"{SIGNAL} -c:v libx265 -preset ultrafast -x265-params log-level=none -f mpegts {url}")
         self.check_lip_sync(f"srt://127.0.0.1:{self.way_out}")
+
+    def test_an_output_with_no_picture_sends_black(self) -> None:
+        self.start(outward=dict(destination="b", listen=self.way_out))
+        self.await_status("outward", reason="nobody has called")
+        watcher = self.ffmpeg(f"-analyzeduration 500000 -i srt://127.0.0.1:{self.way_out} -frames:v 100 "
+                              "-fps_mode passthrough -an -pix_fmt gray -f rawvideo seen")
+        self.await_status("outward", reason="no picture that it can decode is coming, so it sends black")
+        self.assertEqual(watcher.wait(60), 0)
+        self.assertEqual((self.dir / "seen").read_bytes(), bytes(100 * 128 * 72))
 
     def test_a_feed_that_is_joined_midway_plays_its_first_sound_track(self) -> None:
         self.start(inward=dict(listen=self.way_in, source="guest"),

@@ -53,7 +53,8 @@ struct AsRunCommand {
     app.add_option("destination", destination, "Only this one's");
     app.add_option("--who", user, "Only this user's takes");
     app.add_flag("--takes", only_takes, "Only takes, without outages and starts");
-    app.add_option("--since", since, "From this time of day (19:45:10), or this long ago (90s, 5m, 2h)");
+    app.add_option("--since", since,
+                   "From this time (19:45:10, '2027-03-01 19:45'), or this long ago (90s, 5m, 2h)");
     app.add_option("--until", until, "Up to such a time");
     app.add_option("--limit", limit, "The latest so many lines (50; with --csv, 100000; with --since, all)")
         ->check(CLI::Range(1, kMostLines).description(""));
@@ -73,13 +74,19 @@ struct AsRunCommand {
     if (!since.empty()) target += "&since=" + period.since;
     std::string before = until.empty() && is_export ? kEndOfTime : period.until;
     std::set<std::string> warnings;  // two answers may tell of one gap
+    // A take that was cancelled ahead of its time belongs to that time, and not to "the last minute".
+    const auto is_yet_to_come = [&](const boost::json::value& line) {
+      return !since.empty() && until.empty() && line.at("result") == "cancelled" &&
+             api::read_time_ns("time", text_of(line, "time")) > epoch_ns(replicas.start().time);
+    };
     do {
       const boost::json::value lines =
           replicas.read_confirmed(before.empty() ? target : target + "&until=" + std::exchange(before, {}));
       for (const boost::json::value& line : lines.as_array()) {
         if (line.at("result") == "more" && is_export && !since.empty()) {
           before = text_of(line, "time");
-        } else if (line.at("action") != "log" || warnings.insert(text_of(line, "reason")).second) {
+        } else if (line.at("action") == "log" ? warnings.insert(text_of(line, "reason")).second
+                                              : !is_yet_to_come(line)) {
           use(line);
         }
       }

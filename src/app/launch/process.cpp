@@ -14,7 +14,6 @@
 #include <future>
 
 #include "app/launch/access.h"
-#include "app/launch/aired_file.h"
 #include "app/launch/disks.h"
 #include "app/launch/doorman.h"
 #include "app/launch/edition.h"
@@ -22,6 +21,7 @@
 #include "app/launch/fault_endpoint.h"
 #include "app/launch/gateway_watch.h"
 #include "app/launch/hosts_api.h"
+#include "app/launch/journal_disk.h"
 #include "app/launch/last_run.h"
 #include "app/launch/logging.h"
 #include "app/launch/lookout.h"
@@ -266,6 +266,7 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
       .vet = [&](const Plant& now,
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
   const std::string link_key = credentials ? credentials->link_key() : "";
+  const HostsApi hosts = disk ? hosts_api({options.plant.dir, options.name}, link_key) : HostsApi{};
   const RunningRole role = start_role(
       plant, self, loop, loop.now(),
       {.storage = disk ? &*disk : nullptr,
@@ -278,9 +279,9 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
        .hooks = hooks,
        .staged_file = staged_file(options.plant.dir, options.name),
        .round_trips = round_trip_disk(options.plant.dir, options.name, loop),
-       .aired = aired_disk(options.plant.dir / "aired" / options.name,
-                           node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop),
-       .add_routes = disk ? hosts_api({options.plant.dir, options.name}, link_key) : nullptr,
+       .journal = journal_disk(options.plant.dir, options.name, loop),
+       .add_routes = hosts.add_routes,
+       .hosts = hosts.kept,
        .other_regions = region_transport(plant, options.plant.base_port, credentials, worker.context())});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
@@ -302,7 +303,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
   if (credentials && options.role == Role::router) {
     doorman.emplace(KeptRoster(options.plant.dir, options.name),
                     Doorman::Surroundings{self, loop, worker.context(), *role.editions, url_of,
-                                          access_as(security::Rank::admin, credentials), link_key});
+                                          access_as(security::Rank::admin, credentials), link_key,
+                                          dynamic_cast<Station&>(*role.machine).paths()});
   }
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);

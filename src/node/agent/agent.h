@@ -7,12 +7,13 @@
 #include "control/observation.h"
 #include "control/setting.h"
 #include "node/agent/activations.h"
-#include "node/agent/aired_note.h"
 #include "node/agent/armed_salvos.h"
 #include "node/agent/arrivals.h"
 #include "node/agent/blemishes.h"
+#include "node/agent/changeover.h"
 #include "node/agent/crosspoint.h"
 #include "node/agent/headings.h"
+#include "node/agent/journal.h"
 #include "node/agent/lost_frames.h"
 #include "node/agent/new_frames.h"
 #include "node/agent/open_salvos.h"
@@ -48,7 +49,8 @@ class Agent final : public Switcher {
 
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
 
-  void keep_aired_in(AiredDisk disk) { aired_.open(std::move(disk)); }
+  void open_journal(JournalDisk disk);
+  void set_on_air(bool on_air) { journal_.set_on_air(on_air); }
   void report_stalls(const Stalls& stalls) { contacts_.report_stalls(stalls); }
   void report_gateways(std::vector<pb::GatewayReport> reports);
   void time_fetches(LocalTime now, bool after_backfill);  // call it before and after backfill is stored
@@ -60,7 +62,8 @@ class Agent final : public Switcher {
 
   RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) override;
   StreamTag stream_named(DestinationId destination, FrameNumber frame, std::size_t level) const override {
-    return crosspoint(destination).stream_named(frame, level);
+    return lines_[slots_[destination]].on_fallback ? kUntagged
+                                                   : crosspoint(destination).stream_named(frame, level);
   }
   bool awaits_take(DestinationId destination, FrameNumber frame) override;
   bool lacks_media(DestinationId destination, FrameNumber frame) override;
@@ -117,8 +120,10 @@ class Agent final : public Switcher {
     bool needs_new_frame = false;
     bool has_played = false;  // a frame with no mark
     bool awaits_vouching = false;
-    bool put_off = false;         // it is to be refreshed
-    std::uint16_t within_us = 0;  // if it is `bounded`
+    bool has_changeover : 1 = false;
+    bool on_fallback : 1 = false;  // as last chosen
+    bool put_off = false;          // it is to be refreshed
+    std::uint16_t within_us = 0;   // if it is `bounded`
   };
   struct Reported {
     Observation observation;
@@ -130,6 +135,7 @@ class Agent final : public Switcher {
   };
 
   void set_destinations();
+  void follow_fallbacks();
   bool is_mine(DestinationId destination) const;
   bool is_sound(DestinationId destination, const Flows& flows) const;
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
@@ -155,6 +161,10 @@ class Agent final : public Switcher {
   void begin_era(Era era);
   void keep(const pb::Setting& setting, std::uint64_t term);
 
+  // In agent_journal.cpp.
+  bool fill_journal(Journal::Changes& changes, pb::JournalEntry& entry);
+  void resume_from_journal(LocalTime now);
+
   // In agent_report.cpp.
   LocalTime send_reports(LocalTime now);
   void send_holdings(ProcessId to, const pb::AskHoldings& asked);
@@ -177,16 +187,17 @@ class Agent final : public Switcher {
   SteadyTime gateways_read_;
 
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
-  Blemishes blemishes_{*plant_};
+  Blemishes blemishes_{*plant_, contacts_.clock().run()};
   std::optional<pb::Farewell> farewell_;
   LostFrames lost_frames_;
-  AiredNote aired_;
+  Journal journal_;
   PhaseLog phases_{media_};
   Arrivals arrivals_{media_};
   ArmedSalvos armed_{media_, channel_};
   OpenSalvos open_{plant_, media_, channel_, std::bind_front(&Agent::crosspoint, this)};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
+  std::unordered_map<DestinationId, Changeover> changeovers_;  // of those with fallbacks
   std::vector<Reported> reported_;
   std::vector<std::uint32_t> to_refresh_;
   std::size_t needing_new_frame_ = 0;

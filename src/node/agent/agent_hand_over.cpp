@@ -94,31 +94,31 @@ void LostFrames::inherit(const pb::HandOverState& old) {
 }
 
 void Blemishes::write_hand_over(pb::HandOverState& out) const {
-  for (std::size_t place = 0; place < journal_.size(); ++place) *out.add_blemishes() = journal_.at(place);
+  for (std::size_t place = 0; place < journal_.size(); ++place)
+    *(journal_.age_at(place) == Age::recalled ? out.add_recalled() : out.add_blemishes()) =
+        journal_.at(place);
   for (const auto& [destination, record] : records_) {
     for (const LostRun& run : record.held_back) *out.add_blemishes() = encoded(destination, run);
     if (record.run.frames > 0) *out.add_blemishes() = encoded(destination, record.run);
   }
-  for (const Edge& edge : edges_) *out.add_starts() = edge.frame;
   out.set_set_backs(set_backs_);
 }
 
 void Blemishes::inherit(const pb::HandOverState& old) {
   records_.clear();
-  journal_ = {};
+  journal_.clear();
+  for (const pb::Blemish& run : old.recalled()) recall(run);
   set_backs_ = old.set_backs();
   surveyed_ = {};
   std::map<DestinationId, const pb::Blemish*> latest;
   for (const pb::Blemish& run : old.blemishes()) latest[run.destination()] = &run;
   for (const pb::Blemish& run : old.blemishes()) {
-    if (&run == latest[run.destination()] && !run.cleared() && !run.has_removed()) {
+    if (&run == latest[run.destination()] && run.frames() > 0 && !run.cleared() && !run.has_removed()) {
       records_[run.destination()].run = decoded(run);
     } else {
-      journal_.add(run, true);
+      journal_.add(run, Age::held_back);
     }
   }
-  edges_.clear();
-  for (const pb::Blemish& edge : old.starts()) edges_.push_back({edge});
 }
 
 void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision settings_after) const {
@@ -126,6 +126,7 @@ void Agent::write_hand_over(LocalTime now, pb::HandOverState& out, Revision sett
     const Line& line = lines_[slot];
     pb::OutputHandOver& output = *out.add_outputs();
     crosspoints_[slot].write_hand_over(output);
+    if (line.has_changeover) changeovers_.at(crosspoints_[slot].id()).write_hand_over(output);
     output.set_next_frame(media_.next_frame(crosspoints_[slot].id()).value);
     output.set_last_frame(line.last_frame.value);
     output.set_mark(static_cast<std::uint32_t>(line.mark));
@@ -162,8 +163,11 @@ bool Agent::lacks_settings_of(const pb::HandOverState& old) const {
 
 std::optional<DestinationId> Agent::plays_worse_than(const pb::HandOverState& old) const {
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
-    if (lines_[slot].mark != Mark::none && old.outputs(static_cast<int>(slot)).mark() == 0)
-      return crosspoints_[slot].id();
+    const pb::OutputHandOver& output = old.outputs(static_cast<int>(slot));
+    const DestinationId id = crosspoints_[slot].id();
+    const bool falls_further =
+        lines_[slot].has_changeover && changeovers_.at(id).standin().rank > output.standin().rank();
+    if ((lines_[slot].mark != Mark::none || falls_further) && output.mark() == 0) return id;
   }
   return std::nullopt;
 }
@@ -189,6 +193,7 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
     crosspoints_[slot].inherit(output);
     open_.note({}, crosspoints_[slot], 0, {});
     Line& line = lines_[slot];
+    if (line.has_changeover) changeovers_.at(crosspoints_[slot].id()).inherit(output);
     line.last_frame = {output.last_frame()};
     line.mark = static_cast<Mark>(output.mark());
     line.marked_level = output.marked_level();
@@ -198,8 +203,8 @@ void Agent::inherit(LocalTime now, const pb::HandOverState& old) {
     reported_[slot].frames_lost = output.frames_lost();  // what this process marked off air was no loss
     reported_[slot].changed = report_number_ + 1;        // the replicas hold the old process's observations
     refresh(slot);
-    // The note is written whole, so its next write would drop the old process's marks.
-    aired_.note(plant_->destinations[crosspoints_[slot].id()], crosspoints_[slot]);
+    journal_.note_timeline(crosspoints_[slot].id());
+    journal_.note_cuts(plant_->destinations[crosspoints_[slot].id()], crosspoints_[slot]);
   }
 }
 

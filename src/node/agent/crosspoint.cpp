@@ -24,8 +24,8 @@ void hold_pick(Timeline& timeline, SalvoKey key, PlantTime time, FrameNumber fra
   if (take == timeline.takes.end() || !take->is_open()) return;
   take->early = true;
   take->late = false;
-  if (frame <= take->place) take->instant = time;
-  bring_forward(timeline, take->entry, time, frame, [&](Take& earlier) { earlier.instant = time; });
+  take->instant = time;
+  bring_forward(timeline, take->entry, time, frame, [](Take&) {});
 }
 
 }  // namespace
@@ -41,7 +41,7 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   if (timeline.revision <= timeline_.revision) return;
   for (const Take& held : std::span(timeline_.takes.data(), runs_.size())) {
     if (held.is_open() && held.instant != PlantTime{})
-      hold_pick(timeline, held.key, held.instant, held.place);
+      hold_pick(timeline, held.key, held.instant, held.frame);
   }
   replace_timeline(std::move(timeline), now);
 }
@@ -147,6 +147,8 @@ void Crosspoint::start(FrameNumber next) {
     runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
     runs_[i].to = std::move(own);
     runs_[i].frame = kNever;
+    runs_[i].on_trial =
+        timeline_.takes[i].unaired && !timeline_.takes[i].force && runs_[i].state == TakeState::resumed;
   }
   const Flows first = expected();
   active_.assign(first.begin(), first.end());
@@ -323,6 +325,9 @@ bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
   if (has_fired(take) || named.yields) return false;
   if (SABOTAGED("fire-late")) return named.frame <= frame;
   if (named.frame > frame || named.late || runs_[take].state != TakeState::accepted) return false;
+  // A pick that this node lacks may have let a later take replace it, and its client may have been told so.
+  if (named.awaits_pick() && !named.alone && is_covered(timeline_, named, std::mem_fn(&Take::is_open)))
+    return false;
   return named.frame == named.place || !superseded(take, frame + 1);
 }
 
@@ -404,6 +409,9 @@ void Crosspoint::played(FrameNumber frame) {
   if (frame == cut_frame_) note_cut(frame);
   for (TakeProgress& run : runs_) {
     if (run.state == TakeState::resumed) run.frame = std::min(run.frame, frame);
+  }
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (runs_[i].on_trial) judge_trial(i, frame);
   }
   note_misses(frame + 1);
   counts_.hints_expired += std::erase_if(hints_, [&](const Hint& hint) {
@@ -562,6 +570,7 @@ void Crosspoint::adjust_holds() {
   };
   hold_all(active_, starts_);
   hold_all(expected(), starts_);
+  if (has_trial()) hold_all(route_before_trials(), starts_);
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
     if (is_waiting(i) && joins_on(take) <= next) hold_all(take.flows, soonest(take));
@@ -605,7 +614,7 @@ void Crosspoint::hold(FlowId flow, FrameNumber from) {
 }
 
 FrameNumber Crosspoint::attention() const {
-  if (!hints_.empty() || is_resuming()) return {};
+  if (!hints_.empty() || is_resuming() || has_trial()) return {};
   const FrameNumber next = media_.next_frame(id_);
   FrameNumber first = kNever;
   for (std::size_t i = 0; i < std::min(runs_.size() + 1, timeline_.takes.size()); ++i) {

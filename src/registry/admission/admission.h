@@ -30,6 +30,7 @@ struct Admitted {
   std::string refusal;       // the cause; empty if the route is admitted
   bool unreachable = false;  // the only cause is that no plane has a path just now
   bool slow = false;         // or that its paths measure too long or too narrow just now
+  bool full = false;         // the cause is that a link lacks capacity
   bool two_clocks = false;   // its flows come from more than one node
   Fetch fetch;               // the longest round trip and the most hops among its flows
 };
@@ -127,6 +128,7 @@ class Admission {
   bool is_in_time(const Destination& destination, Nanos leeway) const;
   void clear_survey();
   FlowId add_fetches(PlaneSet late, Fetch& all) const;
+  std::optional<Nanos> wait_in_order(const Destination& destination, FlowTrees::Way way) const;
   void respect_guards(FlowTrees::Way way);
   void post(DestinationId destination, FlowId flow, Books::Kind kind, Use use);
   std::string check_capacity(const Destination& destination, const FlowTrees& trees,

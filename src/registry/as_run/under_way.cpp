@@ -102,12 +102,15 @@ void UnderWay::add(Item item) {
   item.clear_began();
   if (item.time() >= at_) return;
   if (item.kind() != Item::UNHEARD && item.kind() != Item::HEARD) keep_latest(runs_[output]);
-  if (item.kind() == Item::REMOVED || (item.kind() == Item::UNHEARD && item.time() == last_word))
+  if (item.kind() == Item::REMOVED ||
+      (item.kind() == Item::UNHEARD &&
+       (item.time() == last_word || (item.by_restart() && item.time() > last_word))))
     keep_latest(silences_[output]);
 }
 
 bool UnderWay::is_under_way(const Item& item) const {
-  if (item.kind() != Item::MARKED && item.kind() != Item::SKIPPED && item.kind() != Item::UNHEARD)
+  if (item.kind() != Item::MARKED && item.kind() != Item::FALLBACK && item.kind() != Item::SKIPPED &&
+      item.kind() != Item::UNHEARD)
     return false;
   if (gone_.contains({item.destination(), item.node()})) return false;
   const auto start = starts_.find(item.destination());

@@ -71,13 +71,15 @@ Salvage salvage(Context& context, const Restored* restored) {
     entry.mutable_catalog()->set_keeps_frames(true);
     entry.mutable_catalog()->set_splits_no_cue(true);
     entry.mutable_catalog()->set_lineage(lineage_to_begin(context, restored));
-    std::optional<as_run::Removals> removals;
-    if (state.destinations() > 0) removals.emplace(entry, state);
+    const as_run::Removals removals(entry, state);
     state.apply(entry);
-    if (removals) salvaged.moves = removals->moves(state);
+    salvaged.moves = removals.moves(state);
     // A registry has served this file already, so the removals were entered then, and not now.
     const auto has_routes = [](const auto& each) { return each.second.has_routes(); };
-    if (removals && std::ranges::any_of(context.gleanings.all(), has_routes)) salvaged.moves->removed.clear();
+    if (std::ranges::any_of(context.gleanings.all(), has_routes)) {
+      salvaged.moves->removed.clear();
+      salvaged.moves->unheard.clear();
+    }
   }
   for (const ProcessId id : present(context.plant.processes)) {
     const Process& process = context.plant.processes[id];
@@ -312,12 +314,18 @@ log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Resto
     const std::set<SalvoKey> spared = cancel_relayed(context, state);
     const SalvoResult salvo = salvo_of(context, state, *restored, spared);
     if (restored->library) state.restore_library(*restored->library);
+    if (restored->bookings) state.set_bookings(*restored->bookings);
     state.set_numbered(with_later_names(restored->numbered, *state.numbered()));
     if (restored->settings) replace_settings(context, state, *restored, salvo.time);
     restore_routes(context, state, *restored, salvo, spared);
     if (restored->locks) restore_locks(state, *restored);
   }
   doubt_inputs(state, context.time());
+  for (const auto& [process, of] : context.gleanings.all()) {
+    // One that dials in is trusted with no say in who may switch.
+    if (of.holdings && !context.plant.processes[process].dials)
+      state.restore_users(of.holdings->users(), context.time());
+  }
   state.restore_users(restored != nullptr ? restored->users : pb::Users(), context.time());
 
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.

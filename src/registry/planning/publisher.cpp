@@ -103,7 +103,7 @@ Hinted Publisher::send_hints(SalvoKey key, const SalvoRequest& request, const Pl
     hint.clear_destinations();
     hint.clear_flows();
     for (std::uint32_t i : group) add_route(hint, request.routes[i]);
-    context_.channel.send(node, message);
+    send_to_node(node, message, true);
   });
   // From its election on: it hints what it holds a round trip before it can plan, and then counts on those.
   if (several && context_.log->leader() == context_.self && !plan.seconding)
@@ -243,18 +243,7 @@ void Publisher::push(const pb::Entry& applied, const std::vector<DestinationId>&
   }
 }
 
-void Publisher::follow_time() {
-  if (!context_.knows_time()) return;
-  const PlantTime now = context_.time();
-  const Nanos passed = context_.steady() - std::exchange(followed_, context_.steady());
-  const Nanos jump = now - stretch_.until - passed;
-  if (jump < -timing::kLeastJump) before_set_back_ = stretch_;
-  if (abs(jump) > timing::kLeastJump) stretch_.from = now;
-  stretch_.until = now;
-}
-
 SteadyTime Publisher::poll() {
-  follow_time();
   if (context_.steady() >= send_by_) send_gathered();
   return send_by_;
 }
@@ -319,8 +308,8 @@ void Publisher::catch_up(ProcessId node, const pb::Report& report) {
 }
 
 // Before the time went back, so a node that starts must do so on it. If the node has run since and still
-// waits with the take, only the leader had that time. The log's dates do not show a jump forward, so a take
-// may have come due by that alone, unless it was asked for under the wrong date, or this replica saw it wait.
+// waits with the take, only the leader had that time. So may a take have come due by a jump forward alone,
+// unless it was asked for under the wrong date, or its own period reached it.
 bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take) const {
   const Destination& spec = context_.plant.destinations[destination];
   const auto& [from, after] = context_.sittings.reached().jump;
@@ -328,9 +317,9 @@ bool Publisher::came_due_unheard(DestinationId destination, const pb::Take& take
       due_at(spec, decode_frame(take.place())) > from || !context_.knows_time())
     return false;
   const auto salvo = context_.state.history().record(take.key());
-  return salvo && (salvo->result.asked > context_.time() + timing::kLeastJump ||
-                   (salvo->result.asked >= before_set_back_.from &&
-                    due_at(spec, decode_frame(take.place())) <= before_set_back_.until));
+  const Period period = context_.sittings.reached().period_of(take.entry());
+  return (salvo && salvo->result.asked > context_.time() + timing::kLeastJump) ||
+         (period.founded != PlantTime{} && due_at(spec, decode_frame(take.place())) <= period.latest);
 }
 
 // It is withdrawn whole unless its locked part has cut, so a node starts on no part that has not.
@@ -384,7 +373,15 @@ void Publisher::send(ProcessId node, Revision since, std::span<const Destination
   std::ranges::sort(salvos);
   salvos.erase(std::unique(salvos.begin(), salvos.end()), salvos.end());
   for (const SalvoKey key : salvos) add_heading(key, push);
-  context_.channel.send(node, *message);
+  send_to_node(node, *message, heading.has_forecast());
+}
+
+// Where packets are being lost, a stream's resend would cost a take a frame or more. Elsewhere the copies
+// would only be work for the routers and the node, since several replicas send each of these already.
+void Publisher::send_to_node(ProcessId node, pb::Control& message, bool is_awaited) {
+  if (is_awaited && context_.doubts.any_link(context_.steady()))
+    return context_.channel.send_urgent(node, message);
+  context_.channel.send(node, message);
 }
 
 // It is made once for all the nodes of a salvo.

@@ -51,6 +51,9 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
     case pb::Entry::kNumberNames:
       set_numbered(with_new_names(*numbered_, catalog()));
       return {};
+    case pb::Entry::kBooking:
+      set_bookings(with_booking(*bookings_, entry.booking()));
+      return {};
     case pb::Entry::kAnnex:
     case pb::Entry::kLamps:
     case pb::Entry::KIND_NOT_SET:
@@ -184,6 +187,7 @@ Changed State::add_takes(const pb::SalvoEntry& entry, Record& record) {
               .repair = entry.repair(),
               .immediate = entry.immediate(),
               .yields = timeline.lock && !route.locked && record.result.verb == Verb::fire,
+              .press = entry.press(),
               .notice = notice_of(entry, route.destination, place),
               .awaited = awaited & kAllLevels,
               .route = static_cast<std::uint32_t>(&route - record.result.routes.data()),

@@ -10,6 +10,7 @@
 #include "plant/describe.h"
 #include "plant/load.h"
 #include "registry/core/strangers.h"
+#include "web/api/bookings.h"
 #include "web/api/field.h"
 #include "web/api/operations_json.h"
 #include "web/api/plant_text.h"
@@ -152,7 +153,7 @@ void write_route(JsonText& json, const Names& names, DestinationId id, std::span
 }
 
 web::Response write_backup(const Names& names, const StatusSnapshot& status,
-                           const std::vector<SettingPtr>& settings) {
+                           const std::vector<SettingPtr>& settings, std::string_view hosts) {
   const Plant& plant = names.plant();
   JsonText json;
   json.open('{').key("fabric_backup").number(kFormat).key("plant").text(plant.name);
@@ -173,6 +174,9 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
   }
   if (const pb::Users& users = *status.contents().users; !users.users().empty())
     write_users(json.key("users"), users, true, status.time());
+  if (!hosts.empty()) json.key("hosts").text(hosts);
+  if (!status.contents().bookings->empty())
+    back_up_bookings(json.key("bookings"), *status.contents().bookings);
   return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
 }
 
@@ -214,7 +218,9 @@ Backup read_backup(std::string_view body, const Names& names) {
     backup.rest.settings = read_settings(*settings, names.plant(), backup.skipped);
   if (const auto* saved = object->if_contains("saved"))
     backup.rest.library = read_library(*saved, backup.rest.settings.value_or(std::vector<pb::Setting>()));
+  if (const auto* bookings = object->if_contains("bookings")) backup.rest.bookings = read_bookings(*bookings);
   if (const auto* users = object->if_contains("users")) backup.rest.users = read_users(*users);
+  if (const auto* hosts = object->if_contains("hosts")) backup.hosts = Field(*hosts, "hosts").text();
   if (const auto* given = object->if_contains("panel_numbers")) {
     const Field numbers(*given, "panel_numbers");
     backup.rest.numbered = {read_numbered(numbers["sources"]), read_numbered(numbers["destinations"])};
@@ -232,7 +238,10 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
     // A take that its node has yet to report is undone like any other.
     const bool follows_log = !shuns(status.contents().latest[destination.node].era, status.contents().era);
     const bool unreported = follows_log && before[id] != routes[id];
-    const auto now = unreported ? std::span(before[id].data(), before[id].size()) : seen.active;
+    const Flows& route = status.contents().observations[id]->active;  // a restore moves no fallback
+    const auto now = unreported              ? std::span(before[id].data(), before[id].size())
+                     : seen.fallback.empty() ? seen.active
+                                             : std::span(route.data(), route.size());
     const bool known = status.age(destination.node) <= timing::kEvidenceAge;
     if (known && std::ranges::equal(now, routes[id])) continue;
     json.open('{').key("destination").raw(names.quoted_destination(id)).key("now");

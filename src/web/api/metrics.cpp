@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "registry/evidence/contents.h"
+#include "web/api/bookings.h"
 #include "web/api/gateways.h"
 #include "web/api/json_text.h"
 #include "web/api/link_rows.h"
@@ -90,6 +92,19 @@ void write_gateways(Exposition& out, const StatusSnapshot& status) {
   each("loss_ppm", &GatewayReport::loss_ppm);
 }
 
+void write_bookings(Exposition& out, const StatusSnapshot& status) {
+  std::array<std::uint64_t, std::size(kBookingWords)> counts{};
+  std::uint64_t troubled = 0;
+  out.begin("booking_in_trouble", "gauge");
+  for (const SeenBooking& seen : survey_bookings(status)) {
+    ++counts[static_cast<std::size_t>(seen.stage)];
+    troubled += seen.is_in_trouble() ? 1 : 0;
+    if (seen.is_in_trouble()) out.sample(1, ",booking=" + quote(seen.booking->name()));
+  }
+  out.tally("status_bookings", "status", kBookingWords, counts);
+  out.gauge("status_bookings_in_trouble", troubled);
+}
+
 // The machine may have taken up a later edition, with things that this one cannot name.
 void write_each(Exposition& out, const Plant& plant, const Counts& counts) {
   for (const auto& [name, flows] : counts.flows) {
@@ -119,6 +134,12 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
     if (const Presence presence = status.source(id); presence != Presence::present)
       out.sample(1, fmt::format(",source={},status=\"{}\"", quote(plant.sources[id].name), word(presence)));
   }
+  out.begin("source_content_alarm", "gauge");
+  for (FlowId id = 0; status.has_content_faults() && id < plant.flows.size(); ++id) {
+    if (const ContentFault fault = content_fault(status, id); fault != ContentFault::none)
+      out.sample(1, fmt::format(R"(,source={},level="{}",alarm="{}")", quote(plant.source_of(id).name),
+                                plant.flows[id].level, name_of(fault)));
+  }
   out.begin("destination_in_trouble", "gauge");
   for (const DestinationId id : present(plant.destinations)) {
     const DestinationStatus destination = status.destination(id);
@@ -147,6 +168,7 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
   out.gauge("status_confirmed", status.confirmed() ? 1 : 0);
   out.gauge("status_revision", status.revision());
   write_gateways(out, status);
+  write_bookings(out, status);
   write_links(out, link_rows(plant, status.contents().measured));
 }
 

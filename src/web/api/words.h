@@ -9,17 +9,17 @@
 namespace fabric::api {
 
 inline constexpr std::string_view kRoleWords[] = {"registry", "router", "node"};
-inline constexpr std::string_view kLivenessWords[] = {"live", "pending",    "marked",   "stale",
-                                                      "idle", "unverified", "degraded", "failed"};
+inline constexpr std::string_view kLivenessWords[] = {"live",       "pending",  "marked", "stale",   "idle",
+                                                      "unverified", "degraded", "failed", "fallback"};
 inline constexpr std::string_view kAlignmentWords[] = {"none", "proven", "assumed", "bounded", "unaligned"};
 inline constexpr std::string_view kProtectionWords[] = {"none", "single", "both"};
 inline constexpr std::string_view kPresenceWords[] = {"present", "absent", "unknown"};
 inline constexpr std::string_view kOutcomeWords[] = {"accepted", "rejected", "unknown", "not_found"};
 inline constexpr std::string_view kRefusalWords[] = {"none", "invalid", "id_reused", "too_late",
                                                      "unavailable"};
-inline constexpr std::string_view kVerbWords[] = {"take",        "fire",   "undo",  "lock",    "unlock",
-                                                  "save",        "delete", "drain", "undrain", "apply",
-                                                  "acknowledge", "enrol",  "revoke"};
+inline constexpr std::string_view kVerbWords[] = {"take",        "fire",   "undo",   "lock",    "unlock",
+                                                  "save",        "delete", "drain",  "undrain", "apply",
+                                                  "acknowledge", "enrol",  "revoke", "book",    "unbook"};
 inline constexpr std::string_view kProgressWords[] = {"waiting",  "cut",       "missed",   "unconfirmed",
                                                       "rejected", "cancelled", "failed",   "done",
                                                       "relayed",  "replaced",  "reverted", "resumed"};
