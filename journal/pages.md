@@ -33,7 +33,8 @@ Pages alone, on a quarter of Larkspur on 8 CPUs of a crowded host: 4.17 cores in
 **No aim is met.** Larkspur was lower in each pair, by 2%, 12% and 10%. Nothing changed for sockets or big pictures, so those rows show the noise.
 
 **Small National is worse.** Every big salvo and 78% to 94% of singles failed, against 3% to 55% of singles. The judge charged `muted` in every run (two of three before) and `unfounded_refusal` in every run (none of these three before, and one of three earlier).
-Which change does this was not found. To separate them, run `small-national` in turn with `small-national+udp`. One suspect is that `estimate` makes less memory ready for a piped link, while a pipe's own pages are first touched on air.
+Which change does this was not found. A third of the plant, with its weather on 8 CPUs, does not show it: with pipes it took 4.60 cores and was 99.4% clean, and without them 5.35 and 94.9%, in one run each.
+So run `small-national` in turn with `small-national+udp` first. The suspects are a hub router's one thread, the shedding and refusals of a full host, and pipes' pages, which are first touched on air.
 
 An earlier set, on a host that withheld up to 454 s a run, had Larkspur at 9.44, 8.65 and 15.05 cores before, and 7.34, 6.28 and 22.89 now; the last pair lost 6% and 1.6% of its frames.
 Small National was 22%, 66% and 83% clean before, and 20%, 4% and 16% now, each time just after another run had been killed.
