@@ -186,11 +186,23 @@ bool Feeds::is_secure(LocalTime now, const Destination& destination, FlowId flow
 }
 
 std::optional<bool> Feeds::is_overdue(LocalTime now, FlowId flow) const {
-  const Feed* feed = find(flow);
-  if (feed == nullptr || is_local(flow)) return std::nullopt;
-  if (feed->newest() + 1 < expected_to(index_[flow], clock_.plant_time(now))) return true;
+  constexpr std::size_t kWitnesses = 16;
+  if (find(flow) == nullptr || is_local(flow)) return std::nullopt;
+  const PlantTime time = clock_.plant_time(now);
+  const auto is_behind = [&](std::size_t index) {
+    return lines_[index].feed.newest() + 1 < expected_to(index, time);
+  };
   // A frame's worth of picture or data comes in a burst, so only sound shows every slot.
-  return feed->packing().format().essence == Essence::audio ? std::optional(false) : std::nullopt;
+  const auto shows_the_way_clear = [&](std::size_t index) {
+    return lines_[index].feed.packing().format().essence == Essence::audio && !is_local(held_[index].flow) &&
+           !is_behind(index);
+  };
+  if (shows_the_way_clear(index_[flow])) return false;
+  if (!is_behind(index_[flow])) return std::nullopt;
+  for (std::size_t index = 0; index < held_.size(); index += held_.size() / kWitnesses + 1) {
+    if (shows_the_way_clear(index)) return false;  // so it is the source that is late
+  }
+  return true;
 }
 
 // The end of the packets that the slots should have brought by now.
