@@ -99,7 +99,8 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
   if (fresh && want.has_first() && comes_in_order(port, stream))
     begin_catching_up(now, port, stream, want.first());
   const Nanos trip = std::min<Nanos>(want.trip_ms() * 1ms + joins_.round_trip_of(port), longest_round_trip());
-  const PacketRange range{want.first(), want.count(), want.repair(), static_cast<std::uint16_t>(trip / 1ms)};
+  PacketRange range{want.first(), want.count(), want.repair(), static_cast<std::uint16_t>(trip / 1ms)};
+  if (range.repair && !trim_repair(now, port, stream, range)) return;
   if (relays_ && !joins_.joined(stream)) {
     join_upstream(now, stream, want.has_first() ? std::optional(range) : std::nullopt, port_bit(port));
   } else if (want.has_first() && !fresh && downstream.behind.contains(stream)) {

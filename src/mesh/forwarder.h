@@ -143,7 +143,8 @@ class Forwarder {
     LocalTime drained_at;
     std::int64_t load = 0;  // the bit rate of all that is joined
     std::map<StreamId, CatchUp> behind;
-    wire::TrunkMessage offers;  // that it has not been told of
+    std::deque<Request> repairs;  // that it has asked for lately, if its link is narrow
+    wire::TrunkMessage offers;    // that it has not been told of
   };
 
   static constexpr std::size_t kMaxRequests = 1 << 16;  // waiting on one port
@@ -177,6 +178,7 @@ class Forwarder {
   bool is_on_offer(PortId port, StreamId stream) const;
   void enqueue(Downstream& downstream, Request request) const;
   void queue_live(PortMask ports, const Run& run);
+  bool trim_repair(LocalTime now, PortId port, StreamId stream, PacketRange& range);
   void ask_while_behind(PortId port, Request request);
   void end_catching_up(LocalTime now, PortId port);
   std::int64_t bit_rate(StreamId stream) const;

@@ -63,6 +63,30 @@ void Forwarder::queue_live(PortMask ports, const Run& run) {
   }
 }
 
+// A node asks several times in a round trip, in case a request is lost. A narrow link has no room to answer
+// each, so this takes off what it has just been asked for. Returns whether any is left.
+bool Forwarder::trim_repair(LocalTime now, PortId port, StreamId stream, PacketRange& range) {
+  Downstream& downstream = downstreams_[port];
+  if (range.count == 0 ||
+      !backfill::comes_in_order(*plant_, streams_.flow(stream), downstream.capacity, downstream.capacity))
+    return true;
+  std::deque<Request>& repairs = downstream.repairs;
+  const Nanos on_its_way = joins_.round_trip_of(port) + backfill::kLongestStep;
+  while (!repairs.empty() && abs(now - repairs.front().at) > on_its_way) repairs.pop_front();
+  const auto has_first = [&](const Request& each) {
+    return each.stream == stream && each.range.contains(range.first);
+  };
+  for (auto asked = std::ranges::find_if(repairs, has_first); asked != repairs.end();
+       asked = std::ranges::find_if(repairs, has_first)) {
+    const std::uint32_t covered = asked->range.count - asked->range.offset(range.first);
+    if (covered >= range.count) return false;
+    range.first += covered;
+    range.count -= covered;
+  }
+  repairs.push_back({stream, range, now});
+  return true;
+}
+
 // What is still to be sent must not be sent twice, and what was lost is due before all that waits.
 void Forwarder::ask_while_behind(PortId port, Request request) {
   Downstream& downstream = downstreams_[port];
