@@ -11,14 +11,15 @@ std::int64_t Forwarder::bit_rate(StreamId stream) const {
   return trunk_bit_rate(plant_->flows[streams_.flow(stream)].format);
 }
 
-// While one stream is catching up, others must take their turns with it.
+// While one stream is catching up, others must take their turns with it. One that does not fit, as a hint may
+// not, then starves itself and not what is on air.
 bool Forwarder::comes_in_order(PortId port, StreamId stream) const {
   const Downstream& downstream = downstreams_[port];
   const FlowId flow = streams_.flow(stream);
   if (SABOTAGED("live-goes-first")) return false;
-  return downstream.behind.empty() ? backfill::comes_in_order(*plant_, flow, downstream.capacity,
-                                                              downstream.capacity - downstream.load)
-                                   : !plant_->flows[flow].format.big();
+  return downstream.behind.empty()
+             ? backfill::comes_in_order(*plant_, flow, downstream.capacity, downstream.capacity)
+             : !plant_->flows[flow].format.big();
 }
 
 void Forwarder::begin_catching_up(LocalTime now, PortId port, StreamId stream, std::uint32_t first) {
@@ -44,12 +45,15 @@ void Forwarder::enqueue(Downstream& downstream, Request request) const {
     requests.insert(std::ranges::upper_bound(requests, each.at, {}, &Request::at), each);
   };
   const auto found = downstream.behind.find(request.stream);
+  if (request.range.repair && !downstream.behind.empty())
+    return downstream.requests.push_front(request);  // it is on air
   if (found == downstream.behind.end() || request.whole) return insert(request);
   const std::uint32_t frame = packets_per_frame(plant_->flows[streams_.flow(request.stream)].format);
+  const LocalTime asked = request.at;  // a cue joins long before its first frame is captured
   for (std::uint32_t left = request.range.count; left != 0; left -= request.range.count) {
     const std::int64_t deep =
         std::max<std::int64_t>(wrapped_lead(request.range.first, found->second.first), 0);
-    request.at = found->second.since + deep * Nanos{1s} / packets_in(request.stream, 1s);
+    request.at = std::max(asked, found->second.since + deep * Nanos{1s} / packets_in(request.stream, 1s));
     request.range.count = std::min(left, frame);
     insert(request);
     request.range.first += request.range.count;
