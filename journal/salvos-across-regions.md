@@ -46,6 +46,9 @@ Only the last was built. The others' figures are counts of one-way trips of 45 m
 `three-hubs-across-mishaps`, on seeds 1 to 10, has 969 salvos, cues and cancels on the destinations that the hubs' own takes use. About every 5 s a hub is cut off, or its leader killed or frozen, at a step that the seed draws.
 No promise was broken. 62 were refused, 30 left a region out, and 6 had a region cut late, each beside a fault that accounts for it. The slowest own take took 85 ms: one whose destination has a part logged waits for that frame, and leaders were being lost.
 
+After the changes to picking were merged, fresh seeds gave the same. Seeds 7 to 10 of the first drill had 190 salvos, the slowest at 213 ms, or 243 for `all` with other hubs' sources. Seeds 11 to 34 of the second had 2,291, with no promise broken:
+172 refused, 58 with a region left out, and 13 with one late. The slowest own take took 193 ms. On three seeds a salvo took over 4 s beside a fault. Those were not traced, but 4 s is the lab's wait for a frozen replica.
+
 The first drill also passed once as real processes on one machine. There the tie lines are delayed but HTTP is not, so its times (42 ms at most, and 139 with far sources) say only what the processes add. No salvo of more than six routes has been timed.
 
 ## What stands in the way

@@ -6,6 +6,7 @@
 
 #include "lab/judge/reading.h"
 #include "lab/judge/verdict.h"
+#include "control/timeline.h"
 
 namespace fabric::lab {
 namespace {
