@@ -4,9 +4,9 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "control/timeline.h"
 #include "lab/judge/reading.h"
 #include "lab/judge/verdict.h"
-#include "control/timeline.h"
 
 namespace fabric::lab {
 namespace {
