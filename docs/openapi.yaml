@@ -1059,6 +1059,8 @@ components:
         frame: {type: [integer, "null"]}
         time: {$ref: "#/components/schemas/Time"}
         time_ns: {type: [integer, "null"], format: int64}
+        home: {type: string, description: "Of a salvo across regions: the one that decided its frame"}
+        regions: {type: array, items: {type: string}, description: Those that take part in it}
         timecode: {type: string, description: "The frame by the clock in the plant's time zone, as HH:MM:SS:FF"}
         dry_run: {const: true}
         resent: {const: true}
@@ -1083,7 +1085,7 @@ components:
             required: [destination, state, frame]
             properties:
               destination: {type: string}
-              state: {enum: [accepted, rejected, cancelled, failed]}
+              state: {enum: [accepted, rejected, cancelled, failed, unknown], description: "`unknown` while its region cannot be reached"}
               frame: {type: [integer, "null"]}
               renamed: {const: true, description: It was rescheduled to a later frame than the salvo's}
               reason: {type: string}
@@ -1380,6 +1382,8 @@ components:
             settled: {type: boolean}
         link_offset_needed_ms: {type: integer, description: To survive the wanted route's loss with one plane down}
         link_offset_reason: {type: string}
+        twin: {type: string, description: The second node that plays it}
+        lost_twin: {type: string, description: The one of its two nodes that would not carry it alone just now}
         loss_spells:
           type: object
           description: How often each plane's path has lost packets in the last 5 minutes, if either has. Losses under 3 s apart are one spell.

@@ -70,6 +70,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Naming frames from measurements](margins.md), with [`naming`](../experiments/naming)
 - [Time to mend a fetch, in place of arming](time-to-mend.md)
 - [Committing at once, and picking the frame late](picking.md), with [`picking`](../experiments/picking)
+- [Twins, and a pool](twins.md)
 - [Arming a salvo where the forecast is in doubt](arming.md), with [`arming`](../experiments/arming)
 - [Takes across long links](far-takes.md)
 - [A salvo's timeline, and what was taken out of it](take-timeline.md), with [`take-timeline`](../experiments/take-timeline)
@@ -142,6 +143,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The figures of release 0.7, and why calm takes were slower](figures-0.7.md)
 - [The figures of release 0.9](figures-0.9.md)
 - [Larkspur on 12 cores](cores.md)
+- [Copying once, and what stands in the way of halving the cost](pages.md)
 - [One process for a host](chassis.md)
 - [The media path waits for memory](cold-memory.md), with [`huge-text`](../experiments/huge-text)
 - [The tail: stalls, margins and memory](stalls.md)
@@ -162,7 +164,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Going wide](wide.md)
 - [Beside the peers](peers.md), with [`bare-router`](../experiments/bare-router), [`receive-calls`](../experiments/receive-calls), [`send-calls`](../experiments/send-calls)
 - [Ten Larkspurs, and separate machines](scale.md), with [`mended-paths`](../experiments/mended-paths)
-- [Regions](regions.md), and [what is left of them](regions-remaining.md)
+- [Regions](regions.md), [salvos across them](salvos-across-regions.md), and [what is left of them](regions-remaining.md)
 - [Scale, as measured on 0.3.0](scale-0.3.md)
 - [The first run of slots and testimony on real machines](across-machines.md)
 - [A surge at ten Larkspurs](surge.md), with [`denser-trees`](../experiments/denser-trees)

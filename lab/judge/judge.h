@@ -13,6 +13,7 @@
 namespace fabric::lab {
 
 struct LogAsRead;
+class Tape;
 
 // A run goes: attach the rings; watch or scan until all_playing; begin; traffic and faults; end; a few
 // quiet seconds with lookups and a last list of destinations; finish. Any thread may make any call.
@@ -25,7 +26,7 @@ class Judge {
   void attach(ProcessId node, Bytes ring);
 
   // The same for a destination that a change to the plant adds, at any time.
-  void attach_added(DestinationId destination, Bytes ring);
+  void attach_added(DestinationId destination, ProcessId node, Bytes ring);
 
   // In virtual time: reads what the nodes have written. Call it at least every 2 ms, or for one node after
   // each of its wake-ups, and then the frames count as written at that very time.
@@ -71,6 +72,8 @@ class Judge {
   // After `finish`: what is false in a replica's as-run log, or lacking of the frames that were due by
   // `until`.
   std::vector<Violation> audit(const LogAsRead& log, TrueTime until);
+
+  const Tape& tape(DestinationId destination) const;  // after `finish`
 
   // Across hosts: a witness on each ends with `testify`, and one judge hears them all and then finishes.
   boost::json::object testify();

@@ -20,7 +20,9 @@ std::optional<TrueTime> first_clean_frame(const Take& take, const Tape& tape) {
     if (run.route_known && run.route > route) break;
     if (run.flaw == Flaw::none && run.route == route)
       return run.frame < named ? tape.due(named) : std::max(run.due, run.seen);
-    if (run.frame <= named && (run.flaw == Flaw::marked || run.flaw == Flaw::skipped)) break;
+    if (run.frame <= named &&
+        (run.flaw == Flaw::marked || run.flaw == Flaw::mixed || run.flaw == Flaw::skipped))
+      break;
   }
   return std::nullopt;
 }
@@ -126,7 +128,7 @@ void time_takes(Hearing& hearing) {
   for (const Salvo& salvo : hearing.ledger.salvos) {
     if (salvo.due < hearing.measured.from || salvo.due >= hearing.measured.until) continue;
     verdict.route_changes += salvo.takes.size();
-    if (salvo.asked_frame || salvo.cancel_sent) continue;
+    if (salvo.asked_frame || salvo.cancel_sent || salvo.is_part) continue;
 
     const Timing timing = time_salvo(hearing, salvo);
     const bool spoiled = hearing.faults.host_spoiled({salvo.due, salvo.due + kUnderWay});

@@ -46,6 +46,14 @@ class MediaAccess {
     return complete(destination, flow, frame);
   }
 
+  // Whether any of a held flow has come that is as late as that frame.
+  virtual bool has_reached(DestinationId destination, FlowId flow, FrameNumber frame) const {
+    return begun(destination, flow, frame);
+  }
+
+  // Whether a held flow's packets are behind their timetable. Nothing if that cannot be told.
+  virtual std::optional<bool> is_overdue(FlowId /*flow*/) const { return std::nullopt; }
+
   // The destination's next frame to be written.
   virtual FrameNumber next_frame(DestinationId destination) const = 0;
 

@@ -26,6 +26,7 @@ export interface Row {
   reason: string;
   alarm: string;
   lost: number; // frames, in the last 10 s, if it is degraded
+  twins?: [lost: number, left: number] | undefined; // its two nodes, if only one would carry it
   wanted: number[];
   active: number[];
 }
@@ -52,6 +53,7 @@ export interface StateReply {
   ids?: number[]; // of the destinations that follow, unless all do
   destinations: [number, number, number, number, number, number[], number[]?, number?][];
   lost_frames?: Partial<Record<number, number>>; // by destination
+  lost_twins?: Partial<Record<number, [number, number]>>; // likewise
   tally?: Partial<Record<number, "red" | "green" | "amber">>; // by source
   tally_remembered?: Partial<Record<number, true>>; // from before every replica restarted
   peaks?: Partial<Record<number, number>>; // by source: of its loudest channel, in dBFS
@@ -90,6 +92,7 @@ export class Snapshot {
           reason: text(reason),
           alarm: text(alarm),
           lost: reply.lost_frames?.[id] ?? 0,
+          twins: reply.lost_twins?.[id],
           wanted,
           active: active ?? wanted,
         };
@@ -104,7 +107,7 @@ export class Snapshot {
     this.fresh = fresh;
     const reason = "the console has no evidence from the last 3 s";
     this.rows = this.said.map((row, id) =>
-      fresh[at(this.plant.destinations, id).node] || row.status === "stale"
+      fresh[row.twins?.[1] ?? at(this.plant.destinations, id).node] || row.status === "stale"
         ? row
         : { ...row, status: "stale", alignment: "none", protection: "none", lost: 0, reason },
     );

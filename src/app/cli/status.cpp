@@ -18,11 +18,11 @@ struct Listing {
   Cells healthy;  // statuses
 };
 
-const Listing kDestinations{
-    "destinations",
-    {"name", "status", "wanted", "active", "fallbacks", "alignment", "within_us", "protection", "loss_spells",
-     "offset", "needs", "lost_frames", "lock", "reason", "alarm", "overbooked", "content_alarm"},
-    {"live", "idle"}};
+const Listing kDestinations{"destinations",
+                            {"name", "status", "wanted", "active", "fallbacks", "alignment", "within_us",
+                             "protection", "lost_twin", "loss_spells", "offset", "needs", "lost_frames",
+                             "lock", "reason", "alarm", "overbooked", "content_alarm"},
+                            {"live", "idle"}};
 const Listing kSources{
     "sources", {"name", "status", "node", "site", "peaks_dbfs", "content_alarm"}, {"present"}};
 const Listing kNodes{

@@ -65,7 +65,7 @@ std::optional<Destination> output_of(const Plant& plant, ProcessId from, const p
     return frame > 0 && frame < first_due(output, kEndOfTime).value;
   };
   const bool is_sound =
-      output.node == from && output.rate.num > 0 && output.rate.den > 0 &&
+      output.plays_on(from) && output.rate.num > 0 && output.rate.den > 0 &&
       run.marked_level() < output.levels.size() && run.sources_size() <= std::ssize(output.levels) &&
       is_routed(decode_flows(run.active())) && is_a_frame(run.first_frame()) && is_a_frame(run.last_frame());
   return is_sound ? std::optional(std::move(output)) : std::nullopt;
@@ -132,19 +132,30 @@ void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Re
     for (const pb::Blemish& told : *list) {
       const auto output = output_of(plant_, from, told);
       if (!output) continue;
+      const std::size_t first_item = out_.size();
       if (told.stopped() != 0) {
         add_routed(add(Item::REMOVED, node, output->name, decode_time(told.stopped()), kWhyRemoved), *output,
                    told.sources());
       } else if (told.frames() > 0) {
         note_run(node, *output, told);
+        if (!output->twin) continue;
+        leave_to_twin(first_item, *output, from);
+        for (const pb::Blemish& part : twin_runs_.add(*output, from, told)) note_run(node, *output, part);
       } else if (list == &report.recalled()) {
         // Its line would end the node's `unheard`, and nothing says when that run stopped.
         recalled_starts_.insert(epoch_ns(due_by(*output, told.first_frame(), told.first_offset())));
       } else {
         add_routed(add(Item::STARTED, node, *output, told, ""), *output, told.sources());
+        leave_to_twin(first_item, *output, from);
       }
     }
   }
+}
+
+// The items from that one on are of one node alone.
+void Outages::leave_to_twin(std::size_t first_item, const Destination& output, ProcessId node) {
+  for (std::size_t at = first_item; output.twin && at < out_.size(); ++at)
+    out_[at].set_twin(plant_.processes[output.other_than(node)].name);
 }
 
 void Outages::on_moves(Moves moves) {
@@ -228,13 +239,14 @@ void Outages::note_return(ProcessId node, const pb::Report& report) {
   for (const pb::Blemish& start : report.starts())
     (start.first_frame() == 0 ? yet_to_start : started).insert(start.destination());
   for (const DestinationId id : plant_.processes[node].destinations) {
-    const Observation& seen = *evidence_.observation(id);
+    const Observation& seen = *evidence_.observation(id, node);
     if (!is_routed(seen.active) || yet_to_start.contains(id)) continue;
     Item& item = add(Item::HEARD, plant_.processes[node].name, plant_.destinations[id].name,
                      decode_time(report.told_through()), std::string(describe(seen.mark)));
     item.set_with_start(started.contains(id));
     add_routed(item, plant_.destinations[id],
                source_names(plant_, id, is_routed(seen.on_air()) ? seen.on_air() : seen.active));
+    leave_to_twin(out_.size() - 1, plant_.destinations[id], node);
   }
 }
 
@@ -271,7 +283,9 @@ void Outages::note_silence(const std::string& node, const Stretch& ended) {
       const bool is_wanted =
           id < state_.destinations() &&
           is_routed(wanted_at(state_.timeline(id), first_due(plant_.destinations[id], time)));
+      const std::size_t first_item = out_.size();
       if (is_wanted || is_routed(evidence_.observation(id)->active)) note(id, plant_.destinations[id].name);
+      leave_to_twin(first_item, plant_.destinations[id], found->second);
     }
   }
   for (const Moved& each : moved_) {

@@ -76,9 +76,28 @@ Silences::Edges Silences::edges_of(const Account& account, const Spans& watched)
   return edges;
 }
 
+// Whether the other twin has given an account of that time, or is about to. Twins that start together both
+// say so.
+bool Silences::twin_speaks(const Item& item) const {
+  const auto twin = nodes_.find(item.twin());
+  if (twin == nodes_.end()) return false;
+  std::int64_t since = item.time();
+  if ((item.kind() == Item::STARTED || item.kind() == Item::HEARD) && nodes_.contains(item.node())) {
+    for (const Stretch& own : nodes_.at(item.node()).account.by_time()) {
+      if (own.from <= item.time()) since = own.from - timing::kContact.count();
+    }
+  }
+  return std::ranges::any_of(twin->second.account.stretches(), [&](const Stretch& stretch) {
+    const Nanos coming = stretch.endings.empty() && item.kind() != Item::UNHEARD ? kLongestSilence : 0ns;
+    return stretch.run != Stretch::kNeverHeard && stretch.from <= since &&
+           item.time() < stretch.through + coming.count();
+  });
+}
+
 // Those that 0.7.0 stored name no node, and stand as they are.
 bool Silences::shows(const Item& item) const {
   if (item.node().empty()) return true;
+  if (!item.twin().empty() && twin_speaks(item)) return false;
   const auto found = nodes_.find(item.node());
   if (item.edition() != 0)
     return found == nodes_.end() || !found->second.account.saw_change(item.time(), item.edition());

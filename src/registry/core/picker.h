@@ -52,6 +52,7 @@ class Picker {
     bool alone = false;
     std::uint64_t turn = 0;  // its place in the log's order
     bool own = false;        // this leader proposed it, so no other has picked
+    PlantTime begun = {};    // its hints had left by then
     PlantTime forecast = PlantTime::max();
     PlantTime entry_at = PlantTime::max();  // as in its Forecast
     boost::container::flat_map<ProcessId, Party> parties;
@@ -74,6 +75,7 @@ class Picker {
   void find_all();
   Salvo& add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone, Revision entry);
   void release(SalvoKey key, Salvo& salvo);
+  bool has_ready_twins(const Salvo& salvo, ProcessId node) const;
   void decide(SalvoKey key, Salvo& salvo);
   Nanos way_to(ProcessId node) const;
   bool is_awaited(const Salvo& salvo, ProcessId node) const;

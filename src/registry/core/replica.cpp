@@ -232,6 +232,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
       StatusSnapshot::Contents{
           .timelines = context.same_plant() ? context.state.freeze_timelines() : Timelines{},
           .observations = context.evidence.freeze_observations(),
+          .twins_observations = context.evidence.freeze_twins_observations(),
           .latest = std::move(latest),
           .taken = context.steady(),
           .time = asked,
@@ -309,6 +310,8 @@ void Replica::follow_service() {
   publisher_.resume();
   context.reservations.touch_all();
   tracker.forward_all_again();
+  const History::Records& records = context.state.history().records();
+  for (std::size_t at = records.first(); own_plant.region && at < records.end(); ++at) pass_on(records[at]);
 }
 
 log::Roster Replica::kept_replicas() const {

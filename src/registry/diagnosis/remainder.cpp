@@ -191,10 +191,9 @@ Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<co
       if (!judged) continue;
       const PlaneSet had = before.planes(id, route);
       const PlaneSet left = after.planes(id, route);
-      const std::string cause =
-          judged->empty() && plays
-              ? left_on_failing_plane(*status.contents().observations[id], route, had, left)
-              : *judged;
+      const std::string cause = judged->empty() && plays
+                                    ? left_on_failing_plane(status.observation(id), route, had, left)
+                                    : *judged;
       if (!cause.empty() && harm.objection.empty())
         harm.objection = loss_of(plant.destinations[id], route, cause);
       loses = loses || !cause.empty();
