@@ -5,7 +5,7 @@
 ## Trials
 
 Adding every kind to the long run was rejected. A recovery spoils it for the other operators, a full link needs another plant, and each kind would meet
-its moment only by luck. So each has [a short trial](../docs/building.md#trials) on a small plant, whose record the same checker reads.
+its moment only by luck. So each has [a short trial](../docs/building.md#the-independent-check) on a small plant, whose record the same checker reads.
 Stalled disks, a late plane, a lagging replica and absent sources beside loss are also drawn in the long run, after its opening. Both now judge the
 as-run log as it is read during the run.
 
