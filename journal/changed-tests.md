@@ -136,7 +136,7 @@ Each excuse was found by reading, and each forgery is now a test in `tests/judge
 
 | Excuse | Forgery | Now |
 |---|---|---|
-| any second fault excuses a split | a fault at the source of the destination that did cut, a 50 us step, or a replica that dies after the frame | Each destination that missed needs [a fault in its own way](../docs/judge.md#what-excuses-a-split). |
+| any second fault excuses a split | a fault at the source of the destination that did cut, a 50 us step, or a replica that dies after the frame | Each destination that missed needs [a fault in its own way](judge-excuses.md#what-excuses-a-split). |
 | any fault at the end excuses a lost change or a missing put-back | a node that has no part in it is down | The same. |
 | lateness up to a source's step (4204d98) | a frame written 6 ms late, first or later in a run; a backward step; payloads that never moved | Each frame is timed again by the payloads from before the step. No size of step comes into it. |
 | a stall excuses as long again, or 3 s if it lasted 100 ms | a frame captured after the stall; a stall after a salvo's first cut | Only an overlap counts. Waits of threads that only answer queries are no stall. |

@@ -134,3 +134,10 @@ The host was crowded, so the cores show no gain that can be told from noise, and
 The second saves 3 to 4% of the wake-ups, and a source with one parent left is then answered too seldom to show a blip of 4 ms. The third saves 12 to 15%, and gives up such blips everywhere.
 
 With links in shared memory the clocks send no datagrams within a host. Their own code is then 9% of an idle plant's samples, and no function of it has 1%. The rest of their cost is the wake-ups that the shortest blip needs.
+
+## Short steps, and failed links
+
+Every link that joins two source nodes is crossed both ways at least every 4 ms, so a step of 8 ms meets two messages each way.
+Confirmation travels with the media, so it costs no round trip. If a link's messages were far enough apart to hide a short step, its confirmation counts only while no link in either plane has shown a step or a late message.
+
+A failed link on the destination's side of the plant is only counted, and two clocks that came over as many still play together. So a destination's own site can step without muting sources from elsewhere.

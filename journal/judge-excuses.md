@@ -39,3 +39,32 @@ So the answers were true, and both sides were at fault.
 - The judge knew of no cause but faults and stalls. While a plant has filled its CPUs and is losing frames, such a refusal is now `unproven`, and such a take is `still_waiting`. Neither passes.
 
 The run that never ended was waiting, for its full minute, for every destination to be live.
+
+## The rules
+
+| Fault | Excuses |
+|---|---|
+| a node is down, or its clock steps by 1 ms | its destinations and its flows |
+| routers or links are down or lossy | a flow whose path they break in every plane |
+| delay or clumps | a flow with under 3 ms to spare over that delay |
+| a source loses an essence | that flow |
+| a clock fault, delay, loss or asymmetry | clock marks on two-clock routes whose proof rests on that clock or link. In a strict run, only single frames if one plane brings the route untouched |
+
+A frame of a [fallback](../docs/fallback.md) is checked byte for byte, and counts as one that its route lost. It needs that route's excuse, within the wait to return.
+
+### A link offset that changes
+
+A frame is timed by the due time that it states. At the end, that must be exactly what the announced changes give, whenever the judge heard of them.
+An earlier offset is right only if the node has not yet shown the change, and some fault, however mild, touched the node or its way to most replicas from within 1 s of the change until 2 s before the frame. The judge does not know what the node really heard. Otherwise the frame is late.
+Takes must then cut at their instants by that offset, and be logged so. When it jumps down, only the frames that were due before the jump may be late or skipped.
+
+### What excuses a split
+
+One replica's failure excuses nothing. Each destination that missed needs a fault just before the cut: in two replicas, its node, a new flow's source
+or path, or the way from the replicas to it.
+
+### What excuses a withdrawn take
+
+A cancelled or failed take may fire only under a fault, or if a stall or loss was seen to hold up its cancel. It must be put back within 3 s of the
+last fault, and no answer may have said that it was stopped.
+Until its node can have heard of the withdrawal, the put-back of a later take may give it a level that the later one had.

@@ -134,3 +134,8 @@ We read `src/store` against the pages on pragmas, corruption and power-safe over
 | `journal_mode` can fail silently, and `FULL` is not durable in the default mode | Undo the last commit | `EXTRA`, which in WAL mode is the same one sync. |
 
 We kept SQLite's assumption that a write harms no bytes outside its range, and the manual now states it.
+
+## Limits and small rules
+
+Up to 20,000 entries, or 64 MiB, may await commit. A snapshot is taken every 20,000 entries or 16 MiB. With five replicas, followers also tell each other what they hold, so a commit does not wait for an election.
+A restart with another plant file changes the voters in one step, so its first election needs every new voter.

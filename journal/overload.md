@@ -47,3 +47,23 @@ We then started the plant again on its stored log, and looked up each salvo that
 So nothing was lost, and no answer was wrong. The judge had taken an old answer for the last word. Where no lookup since was answered, it now reports `unasked`,
 and the drill still fails. A take that a lookup shows still waiting, 2 s after its frame, is still called lost, though it may only be late.
 The price is that a real fault can now be reported as `unasked`.
+
+## Smaller rules of a busy host
+
+A node that keeps stalling writes further ahead, by up to 40 ms (`fabric_write_ahead_us`). After two separate stalls of 12 to 40 ms, it stays at least 30 ms ahead for two minutes.
+
+A router also counts as `slow` while its own host's network often holds its messages up by 8 ms. If the trouble returns with its flows, it is avoided for twice as long each time, up to 32 s.
+
+An overload lasts at least a second, and then until the CPUs have room or nothing has been late for 20 s. Flows then return to the second plane over 1.5 s, unless both their paths pass a `full` process.
+
+From `saturated` on, trouble adds little work. A router drops media that is too old for any destination (`fabric_packets_too_late`), and a take that has missed twice gets a new frame only once a second.
+A node tells the [as-run log](../docs/as-run.md) only where each output's losses began. The rest follows once they have ended, at 100 to 500 runs a second. If the node dies first, the log shows one outage for them all.
+
+A flow takes its other plane back at once if the one that it kept loses a packet, unless its node is overloaded or its media is late.
+It keeps both if any destination on the node is set to take it on one plane alone.
+
+When a flow has come ever later on both for 60 ms, and is now too late to play, its node takes it on one. That costs up to half a second of programme, once.
+
+After a second with no lateness the node tries both planes again, and gives up before frames are late. If a try does cost frames, the next waits a minute. The drill is `narrow-uplink`.
+
+Without that right, the first row's threads ask for short time slices, which as a rule puts them first from Linux 6.12.

@@ -62,3 +62,8 @@ We also tried ending `both` for every frame whose confirmation was late on one p
 
 Only a later packet or the slot's timetable showed a loss, and a hurried frame is due before either. Playout now tells the feed when a frame is incomplete with half of its
 route's slack gone, which no planned route reaches. With 2% loss on the one plane of a 10 ms monitor (`hurried-repair`, seeds 1 to 6), 4 to 11 of 480 frames had been marked. Now none is.
+
+## When a plane counts again
+
+It says what the planes have lately done. One that lost a packet counts again after 1 s of whole media, or 3 s if it lost two within 10 s. A new path counts after 200 ms, and one that keeps being late after up to 3 s.
+Once brief losses (100 ms of media at most) have twice come back after a wait of 3 to 30 s, the plane must be whole for twice the longest such wait. So must one from its fifth longer outage running, each 3 to 10 s after the last.

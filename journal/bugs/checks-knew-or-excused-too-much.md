@@ -22,7 +22,7 @@ A drill can now ask for the other, and the theme `kept-editions` does. 15 of its
 | Excuse | Now | Tried on |
 |---|---|---|
 | The clock rig woke halfway between beats | It wakes on the beats alone. One test keeps the hurried case. | The same limits hold. |
-| Under weather, few CPUs or `--timing ignore`, a put-back near a cancel needed no cause | The node or a replica must have been [seen to be held up](../../docs/judge.md#what-excuses-a-withdrawn-take) on that cancel's way. | 1,200 seeds of `weather`, and 600 of `cancels-in-stalls`. Seed 1 of that needs the excuse, and fails if the hold-ups are kept from the judge. |
+| Under weather, few CPUs or `--timing ignore`, a put-back near a cancel needed no cause | The node or a replica must have been [seen to be held up](../judge-excuses.md#what-excuses-a-withdrawn-take) on that cancel's way. | 1,200 seeds of `weather`, and 600 of `cancels-in-stalls`. Seed 1 of that needs the excuse, and fails if the hold-ups are kept from the judge. |
 | A saved salvo passed a lock if anyone had ever asked for its sources there | The take that brought each must not have been replaced or called off before the lock, nor be due after the salvo. | 12 seeds of `SavedSalvos` |
 
 On real processes waits for a CPU are not told apart by process, and a slow disk is not seen. A witness of one host among several sees no hold-ups, and keeps the old excuse.

@@ -7,7 +7,7 @@ A change names its first frame, 2 s ahead, when it is proposed. A node that hear
 | Case | Who was wrong | Fix | Test |
 |---|---|---|---|
 | The entry took over 2 s to store, so the node heard before the judge's next question. | The judge, which compared each frame with the changes that it knew of then. | The tape records the offset that each frame states, and that is held to all the changes at the end. | `drills.seed-2100000020264`, `OffsetChanges` |
-| The node was cut off, and played on as P5 and the manual say. | The judge, which called those frames late, and expected its cues on their new frames. | [It follows the old offset](../../docs/judge.md#a-link-offset-that-changes), exactly, for as long as faults keep the change from the node. | `drills.seed-2100000001435`, `OffsetChanges` |
+| The node was cut off, and played on as P5 and the manual say. | The judge, which called those frames late, and expected its cues on their new frames. | [It follows the old offset](../judge-excuses.md#a-link-offset-that-changes), exactly, for as long as faults keep the change from the node. | `drills.seed-2100000001435`, `OffsetChanges` |
 | The as-run log dated such a node's cut by the new offset. | The product. The judge had never checked a line's time. | The node records when the frame was due, and reports it. The log keeps that if the frame does not give it. | `drills.cue-on-an-old-offset`, `Offsets.ANodeThatHearsLateCutsOnTheOldFrameAndThenFollows` |
 
 A second entry could name the first frame once every node holds the change. Then one dead node would hold up the change, and a node could still be cut off between the two.

@@ -1,4 +1,4 @@
-// Raft, which does not trust a disk after a restart. See docs/log.md.
+// Raft, which does not trust a disk after a restart. See docs/recovery.md.
 #pragma once
 
 #include "registry/log/lineage.h"
