@@ -98,7 +98,7 @@ These were the costs of 0.6.0 against 0.5.0.
 - For about a second, while a lock or cancel of an all-or-nothing salvo that left a spare is undecided, an activation may get 500, "ask again". A destination that a restore takes off a spare is marked until it cuts, if that spare gets another stream.
 - The registry keeps four IS-05 activations of each receiver, where it kept two or three. A backup lists the last two, where it listed one.
 - A node asks a replica about each registered sender that it has taken, up to 16 a second. A take of a `"*"` source waits about a link offset after its sender changes.
-- Sound that one spare picture holds is marked beside a second that it is out of step with, even if only a third stream shows that. On a node with many spares it can be marked [needlessly](../docs/nmos-node.md#limits).
+- Sound that one spare picture holds is marked beside a second that it is out of step with, even if only a third stream shows that. On a node with many spares it can be marked [needlessly](../docs/known-issues.md).
 - On a locked input, a step forward that reaches its two legs at different times can misalign a frame or two. It could shift lip sync for good.
 - A step of the first leg's timestamps by under half a frame can cost one black frame.
 - A step that puts one foreign camera's clock right by under a frame does not change where shared sound is marked, until that stream starts again.
