@@ -165,3 +165,18 @@ So the guess held, though only a starved run was looked at. Pinning saves about 
 The entries were 20 ms later, perhaps since the replicas, the judge and every control thread then share four CPUs. More spare CPUs were not tried.
 
 A first attempt at both probes gave nothing: its host withheld about 11 of the 32 CPUs, and no drill of either release ended in time.
+
+## Rough networks, drill by drill
+
+Each row pools five runs of `fabric-lab drill NAME --simulate`, with seeds 820001 to 820005. Times leave out the takes that failed. No salvo split, and no promise was broken.
+
+| Drill | Big salvos failed | Their median; p99, ms | Singles of a source that is in the room: median; p99, ms |
+|---|---|---|---|
+| `slow-room`: one room is 30 ms further than stated | 0 of 518 | 126; 200 | 31; 151 |
+| `slow-venues`: all are 100 ms further | 2 of 519 | 249; 309 | 20; 227 |
+| `lossy-planes`: long links lose 5% | 0 of 520 | 49; 63 | 22; 35 |
+| `lossy-long-link`: the only plane loses 1%, 40 ms away | 0 of 515 | 81; 112 | 20; 97 |
+| `stalling-nodes`: nodes stop for 20 to 200 ms | 6 of 520 | 48; 190 | 22; 57 |
+
+Under `slow-venues`, nine in ten of those singles take under 30 ms. The slow ones [wait for a salvo](../docs/salvos.md#ids-and-outcomes) that has the same destination.
+Two-clock audio was muted for 0.08% of frames there, and for 63 frames of `lossy-planes`. Under `stalling-nodes`, 0.77% of frames were late or skipped.

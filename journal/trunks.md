@@ -45,3 +45,32 @@ backfill and a repair are the same message. The price was a limit of 30,000 pack
 | Status showed `both` where the two planes passed one router. | Reading the status of a plant with one hub. | A node compares its two paths. |
 
 [cores.md](cores.md) has the work on CPU cost, and [stalls.md](stalls.md) the work on the tail.
+
+## Smaller rules of the media path
+
+The label has the stream, the first packet's number and the sender's [clock stamp](../docs/clock-protocol.md#on-the-wire). A spare input's also has a tag for its foreign stream, which playout checks against the route's.
+
+If a slot's media would fill a link for over 2 ms, or half a socket's buffer, it is sent in up to 16 parts.
+
+A node that only receives wakes when it has frames to write: at least every 15 ms, or 40 when idle. A source's node and its routers wake at least every 4 ms, to [confirm its clock](../docs/clock-protocol.md#confirmation),
+and other routers between sources every 8 ms. `bench/wake_ups.py` adds up `fabric_wake_ups` for each kind of process.
+
+A socket holds only `net.core.rmem_max`. Where 50 ms of traffic would fill one, several share it, so that a pause of the host loses nothing ([journal](sockets.md#a-pause-that-outlasts-the-buffer)).
+
+A row names the neighbour that its stream must come from, and lapses 160 ms after the router last woke. The router gets a copy only to keep a backlog, or for a neighbour that the kernel cannot reach.
+
+A stream that is left goes on arriving for a round trip. If it is joined again meanwhile, it is ignored until that join is answered, since a hole will follow.
+
+Repairs must not feed an overload, so a node may ask for only 2% of the packets that it receives, and 2,000 more a second. A lossy path gets four times its measured loss besides. Flows share this equally.
+
+Each hello also names its sender's [edition](../docs/changing.md). Streams go by number, so nothing is taken from a neighbour unless one end's edition leads to the other's.
+
+| Figure | Is | Follows a change in |
+|---|---|---|
+| delay | the quickest crossing in 250 ms, so a host's pause does not count | 1 s |
+| jitter | the usual span from the quickest crossing to the slowest | 2 s |
+| loss, and the length of its bursts | taken over the last 16 losses, without outages | four losses |
+| rate | what arrived in a second when the link queued and lost over 8% | 2 s, and is kept for 10 s |
+
+It first reads what was sent to it meanwhile, and gives its routers 15 ms in case they stalled too. An output whose take still lacks media then waits by itself, for no longer than the stall lasted,
+or 300 ms more if links may have gone down. After that the take misses, and the old source plays on. Frames that are over 100 ms late are left out ([journal](ready-at-the-frame.md)).
