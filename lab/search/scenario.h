@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace fabric::lab {
 
@@ -10,6 +11,7 @@ struct Scenario {
   std::string name;  // the drill is NAME.toml, and its plant is plants/NAME.toml beside it
   std::string plant;
   std::string drill;
+  std::vector<std::string> regions = {};  // those that the plant names
 };
 
 // Many seeds are a plain mix of salvos and faults. The rest have one of the themes of

@@ -8,7 +8,7 @@
 #include <cstring>
 
 #include "host/runtime/system.h"
-#include "lab/drill/run.h"
+#include "lab/drill/regions.h"
 #include "lab/harness/files.h"
 #include "lab/search/scenario.h"
 #include "lab/search/themes.h"
@@ -20,11 +20,20 @@ namespace {
 constexpr unsigned kLongestSeedSeconds = 120;
 constexpr std::uint64_t kProgressEvery = 10'000;
 
+boost::json::object run_scenario(const Scenario& scenario, std::uint64_t seed) {
+  const Drill drill = parse_drill(scenario.drill, scenario.name);
+  if (scenario.regions.empty()) return run_drill(parse_plant(scenario.plant, scenario.name, seed), drill);
+  std::vector<Plant> regions;
+  regions.reserve(scenario.regions.size());
+  for (const std::string& region : scenario.regions)
+    regions.push_back(parse_plant({scenario.name, scenario.plant, {}, region}, seed));
+  return run_regions_drill(regions, drill);
+}
+
 bool passes(std::uint64_t seed) {
   try {
     const Scenario scenario = make_scenario(seed);
-    const Plant plant = parse_plant(scenario.plant, scenario.name, seed);
-    const auto report = run_drill(plant, parse_drill(scenario.drill, scenario.name));
+    const auto report = run_scenario(scenario, seed);
     const auto& violations = report.at("violations").as_array();
     if (!violations.empty())
       fmt::print("seed {}: {} ({})\n", seed, describe_violation(violations.front()), theme_of(seed).name);

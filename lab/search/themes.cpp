@@ -7,6 +7,7 @@
 #include "lab/search/log_themes.h"
 #include "lab/search/offset_themes.h"
 #include "lab/search/phrases.h"
+#include "lab/search/region_scenario.h"
 #include "lab/search/repair_scenario.h"
 #include "lab/search/spare_scenario.h"
 #include "lab/search/weather_themes.h"
@@ -281,6 +282,8 @@ void write_weather(Pen& pen) {
 
 void write_nothing(Pen& /*pen*/) {}
 
+constexpr Theme kRegions{.name = "regions", .author = make_region_scenario};
+
 constexpr Theme kThemes[] = {
     {"plain"},
     {"locks", write_locks},
@@ -337,6 +340,7 @@ constexpr Theme kThemes[] = {
 std::span<const Theme> themes() { return kThemes; }
 
 const Theme& theme_of(std::uint64_t seed) {
+  if (seed >= kFirstRegionSeed) return kRegions;
   if (is_clock_seed(seed)) return themes().back();
   // The journal cites lower seeds, so those keep the themes that they had.
   const std::size_t choices = seed < 500'000'000        ? 13

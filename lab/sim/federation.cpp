@@ -6,14 +6,13 @@ namespace fabric::lab {
 namespace {
 
 std::optional<TrueTime> over_tie_line(Simulation& from, Simulation& to) {
-  const Plant& plant = to.plant();
   std::optional<TrueTime> soonest;
-  for (const ProcessId border : present(plant.processes)) {
-    for (PortId id = 0; id < plant.processes[border].ports.size(); ++id) {
-      const Process& peer = plant.processes[plant.processes[border].ports[id].peer];
-      if (peer.region != from.plant().region->number || !from.process(peer.id_at_home) || !to.process(border))
-        continue;
-      const Passage passage = to.process(border)->faults().pass(id, Traffic::urgent, to.now(), 1);
+  for (ProcessId id = 0; id < to.process_count(); ++id) {
+    SimulatedProcess* border = to.process(id);
+    if (border == nullptr) continue;
+    for (const auto& [port, far] : border->far_ends()) {
+      if (far.region != from.plant().region->number || from.process_named(far.name) == nullptr) continue;
+      const Passage passage = border->faults().pass(port, Traffic::urgent, to.now(), 1);
       if (passage.delivered != 0) soonest = std::min(soonest.value_or(passage.at), passage.at);
     }
   }
@@ -39,15 +38,15 @@ void Federation::run_until(TrueTime time) {
   }
 }
 
-std::pair<SimulatedProcess*, PortId> Federation::far_end(const Plant& plant, ProcessId self,
-                                                         const Port& port) const {
-  const Process& peer = plant.processes[port.peer];
-  Simulation& there = *regions_[peer.region];
-  const std::vector<Port>& ports = there.plant().processes[peer.id_at_home].ports;
-  const auto leads_back = [&](const Port& each) {
-    return process_number(there.plant(), each.peer) == process_number(plant, self);
-  };
-  return {there.process(peer.id_at_home), std::ranges::find_if(ports, leads_back) - ports.begin()};
+std::pair<SimulatedProcess*, PortId> Federation::far_end(const std::string& near,
+                                                         const SimulatedProcess::FarEnd& far) const {
+  SimulatedProcess* peer =
+      far.region < regions_.size() ? regions_[far.region]->process_named(far.name) : nullptr;
+  if (peer == nullptr) return {};
+  for (const auto& [port, back] : peer->far_ends()) {
+    if (back.name == near) return {peer, port};
+  }
+  return {};
 }
 
 // Requests go by IP, so they also join regions that have no tie line. They take the fewest that are whole.
@@ -69,6 +68,8 @@ std::optional<TrueTime> Federation::crossing(Simulation& from, Simulation& to) c
 regions::Transport Federation::transport_of(Simulation& from, const std::weak_ptr<void>& life) {
   const auto send = [this, &from, life](regions::RegionNumber number, std::size_t replica,
                                         web::Request request, Nanos silence, regions::Transport::Done done) {
+    if (number >= regions_.size())
+      return from.at(from.now(), [life, done] { life.expired() ? void() : done({{}, "no connection"}); });
     Simulation& to = *regions_[number];
     const auto once =
         [life, waiting = std::make_shared<regions::Transport::Done>(std::move(done))](http::Result result) {

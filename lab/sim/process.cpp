@@ -55,6 +55,7 @@ SimulatedProcess::SimulatedProcess(Simulation& world, ProcessId self, std::uint6
       timer_(world.now()) {}
 
 void SimulatedProcess::boot() {
+  note_far_ends(*first_);
   role_ = start_role(*first_, oscillator_.read(world_.now()));
   schedule();
 }
@@ -270,8 +271,8 @@ void SimulatedProcess::receive_by_kernel(Arrival arrival) {
 
 std::pair<SimulatedProcess*, PortId> SimulatedProcess::far_end(PortId port) const {
   const Port& end = ports_[port];
-  if (world_.federation != nullptr && first_->processes[end.peer].remote)
-    return world_.federation->far_end(*first_, self_, end);
+  if (const auto tie = far_ends_.find(port); tie != far_ends_.end() && world_.federation != nullptr)
+    return world_.federation->far_end(name(), tie->second);
   SimulatedProcess* peer = world_.process(end.peer);
   return {peer != nullptr && end.peer_port < peer->ports_.size() ? peer : nullptr, end.peer_port};
 }
@@ -395,7 +396,15 @@ MutableBytes SimulatedProcess::map_added_ring(DestinationId destination, std::si
 
 void SimulatedProcess::take_edition(const Plant& plant) {
   ports_ = plant.processes[self_].ports;
+  note_far_ends(plant);
   faults_.take_edition(plant);
+}
+
+void SimulatedProcess::note_far_ends(const Plant& plant) {
+  for (PortId port = 0; port < ports_.size(); ++port) {
+    if (const Process& peer = plant.processes[ports_[port].peer]; peer.remote)
+      far_ends_.try_emplace(port, FarEnd{peer.region, peer.name});
+  }
 }
 
 void SimulatedProcess::offload(std::function<void()> work, std::function<void(LocalTime)> done) {

@@ -35,6 +35,14 @@ class SimulatedProcess final : public Io {
   void schedule();
   void charge(Nanos cost);  // for the work of this wake-up, if work costs time
 
+  // The other end of a tie line, by name, since each region has ids of its own.
+  struct FarEnd {
+    std::uint16_t region = 0;
+    std::string name;
+  };
+  const std::map<PortId, FarEnd>& far_ends() const { return far_ends_; }
+  const std::string& name() const { return first_->processes[self_].name; }
+
   std::shared_ptr<const Plant> edition() const;
   const std::map<std::uint16_t, EdgeSocket>& listening_on() const { return listening_on_; }  // by port
   const web::Handler& web() const { return role_.web; }
@@ -99,6 +107,7 @@ class SimulatedProcess final : public Io {
   Machine& machine();
   Detour* detour() { return role_.machine ? machine().detour() : nullptr; }
   void run_successor(TrueTime now);
+  void note_far_ends(const Plant& plant);
   std::pair<SimulatedProcess*, PortId> far_end(PortId port) const;  // null if there is nothing to hear
   void transmit(TrueTime sent, PortId port, Lane lane, Datagrams datagrams);
   void receive_by_kernel(Arrival arrival);
@@ -114,6 +123,7 @@ class SimulatedProcess final : public Io {
   ProcessId self_;
   std::shared_ptr<const Plant> first_;
   std::vector<Port> ports_;
+  std::map<PortId, FarEnd> far_ends_;
   Dice dice_;
   Oscillator oscillator_;
   FaultInjector faults_;

@@ -29,6 +29,16 @@ std::shared_ptr<const Plant> Simulation::as_replicas_have_it(const Plant& editio
   return nullptr;
 }
 
+SimulatedProcess* Simulation::process_named(const std::string& name) {
+  if (const auto* first = plant_.process_ids.find(name);
+      first != plant_.process_ids.end() && process(first->second))
+    return process(first->second);
+  for (ProcessId id = plant_.processes.size(); id < hosts_.size(); ++id) {
+    if (process(id) != nullptr && process(id)->name() == name) return process(id);
+  }
+  return nullptr;
+}
+
 void Simulation::add_processes(const Plant& edition) {
   const std::shared_ptr<const Plant> stored = as_replicas_have_it(edition);
   while (hosts_.size() < edition.processes.size()) {

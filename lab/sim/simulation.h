@@ -93,6 +93,8 @@ class Simulation {
   }
   NetworkWeather& network() { return network_; }
   void wake_at(ProcessId process, TrueTime time);
+  SimulatedProcess* process_named(const std::string& name);  // likewise
+  std::size_t process_count() const { return hosts_.size(); }
   double slowness(ProcessId process) const { return hosts_[process].slowness; }
   Nanos stretched(ProcessId process, Nanos cost) const;
   double cpu_share(ProcessId process) const;

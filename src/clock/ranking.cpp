@@ -53,7 +53,7 @@ std::vector<int> media_hops(const Plant& plant, ProcessId origin, Plane plane) {
 }
 
 Ranking::Ranking(const Plant& plant)
-    : first_number_(plant.region ? process_number(plant, 0) : 0),
+    : first_number_(plant.region ? (plant.region->number + 1) * kMaxProcesses : 0),
       nearest_(plant.processes.size(), kUnreached),
       reach_(plant.processes.size()) {
   const auto& processes = plant.processes;

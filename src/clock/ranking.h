@@ -18,7 +18,7 @@ class Ranking {
  public:
   explicit Ranking(const Plant& plant);
 
-  // Adverts cross tie lines, so they give a root or leader by its process_number().
+  // Adverts cross tie lines, so they give a root or leader by a number that no other region's has.
   std::uint32_t number_of(ProcessId process) const { return first_number_ + process; }
   bool is_known(std::uint32_t number) const {
     return find(number) || (first_number_ != 0 && number >= kMaxProcesses);

@@ -31,6 +31,9 @@ void Heartbeat::on_control(LocalTime now, ProcessId from, std::string_view messa
   if (!control->has_grant()) return;
   const pb::Grant& grant = control->grant();
   contacts_.on_grant(now, from, grant);
+  absent_exports_.erase(from);
+  if (!grant.absent_exports().empty())
+    absent_exports_[from] = {now, {grant.absent_exports().begin(), grant.absent_exports().end()}};
   if (const std::pair as_of{grant.epoch(), grant.drains_revision()};
       grant.lease() && as_of >= drained_as_of_) {
     drained_as_of_ = as_of;
@@ -47,9 +50,27 @@ LocalTime Heartbeat::poll(LocalTime now) {
     message.mutable_report()->set_links(plant_->links.size());
     message.mutable_report()->set_emptied(emptied_);
     message.mutable_report()->set_standby(standby_);
+    message.mutable_report()->mutable_absent_flows()->Add(absent_imports_.begin(), absent_imports_.end());
     if (add_to_report) add_to_report(*message.mutable_report());
     channel_.send(replica.id, message);
   });
+}
+
+std::vector<FlowId> Heartbeat::absent_exports(LocalTime now) const {
+  std::vector<FlowId> flows;
+  for (const auto& [replica, said] : absent_exports_) {
+    if (abs(now - said.first) <= timing::kEvidenceAge)
+      flows.insert(flows.end(), said.second.begin(), said.second.end());
+  }
+  std::ranges::sort(flows);
+  flows.erase(std::unique(flows.begin(), flows.end()), flows.end());
+  return flows;
+}
+
+void Heartbeat::set_absent_imports(const std::vector<FlowId>& flows) {
+  if (absent_imports_ == flows) return;
+  absent_imports_ = flows;
+  contacts_.report_by({});
 }
 
 void Heartbeat::set_emptied(bool emptied) {

@@ -35,6 +35,10 @@ class Heartbeat {
   void set_emptied(bool emptied);
   void set_standby(std::uint64_t digest);
 
+  // For border routers. Both lists are sorted.
+  std::vector<FlowId> absent_exports(LocalTime now) const;  // by any replica's recent word
+  void set_absent_imports(const std::vector<FlowId>& flows);
+
  private:
   const Plant* plant_;
   Channel channel_;
@@ -46,6 +50,8 @@ class Heartbeat {
   std::pair<std::uint64_t, std::uint64_t> drained_as_of_;  // epoch and revision
   bool emptied_ = false;
   std::uint64_t standby_ = 0;
+  std::map<ProcessId, std::pair<LocalTime, std::vector<FlowId>>> absent_exports_;  // by replica
+  std::vector<FlowId> absent_imports_;
 };
 
 }  // namespace fabric

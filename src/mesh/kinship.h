@@ -42,8 +42,8 @@ class Kinship {
   }
 
   // For a neighbour in another region, whose editions are its own.
-  bool hear_across_tie(PortId port, const wire::TrunkMessage& message, bool agrees) {
-    const bool kin = agrees && message.protocol() == wire::kProtocol;
+  bool hear_across_tie(PortId port, const wire::TrunkMessage& message) {
+    const bool kin = message.has_tie() && message.protocol() == wire::kProtocol;
     (kin ? kin_ : strangers_) |= port_bit(port);
     (kin ? strangers_ : kin_) &= ~port_bit(port);
     return kin;

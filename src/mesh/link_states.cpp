@@ -37,7 +37,8 @@ constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change 
 std::uint64_t digest_of(ProcessId origin, const auto& state) {
   if (state.version == 0) return 0;
   const bool usual = state.down == 0 && !state.drained;
-  const std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained));
+  std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained));
+  if (!state.far_down.empty()) map ^= boost::hash_value(std::tie(origin, state.far_down));
   const auto all = std::tie(origin, state.version, state.down, state.drained, state.strain,
                             state.measured_ports, state.figures);
   const std::pair lean(state.lean.captures_late.count(), state.lean.outputs_early.count());
@@ -68,6 +69,7 @@ WayFigures way_of(const auto& state, PortId port) {
 }
 
 bool is_credible(const auto& state) {
+  if (state.far_down.size() > FarLinks::kMostTold || !std::ranges::is_sorted(state.far_down)) return false;
   if (state.figures.size() != kFiguresAWay * std::popcount(state.measured_ports)) return false;
   for (PortMask left = state.measured_ports; left != 0; left &= left - 1) {
     const WayFigures way = way_of(state, std::countr_zero(left));
@@ -126,6 +128,7 @@ LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks&
       paths_(paths),
       trunks_(trunks),
       states_(plant.processes.size()),
+      far_links_(plant),
       remote_count_(std::ranges::count(plant.processes, true, &Process::remote)),
       polled_(now),
       briefings_(epoch_ns(now)) {
@@ -133,7 +136,7 @@ LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks&
   note_ports();
   closed_ = left_ = removed_;
   for (LinkId link = plant.edition.first.links; link < plant.links.size(); ++link)
-    paths.set_link_up(link, false);
+    paths.set_link_up(link, is_far(plant, plant.links[link]));
 }
 
 void LinkStates::add_ports(LocalTime silent_at) {
@@ -176,6 +179,8 @@ void LinkStates::take_edition(LocalTime now, const Plant& plant) {
   const Nanos extra = extra_move_time(*plant_, plant);
   const std::size_t known = std::exchange(plant_, &plant)->links.size();
   states_.resize(std::max(states_.size(), plant.processes.size()));
+  far_links_.take_edition(plant);
+  remote_count_ = std::ranges::count(plant.processes, true, &Process::remote);
   for (PortId port = neighbours_.size(); port < trunks_.port_count(); ++port) held_ |= port_bit(port);
   add_ports(now);
   note_ports();
@@ -193,9 +198,11 @@ void LinkStates::take_edition(LocalTime now, const Plant& plant) {
   }
   const bool routes_media = plant.processes[self_].role != Role::registry;
   for (LinkId link = 0; link < plant.links.size(); ++link) {
-    if (link >= known) judge_links(plant.links[link].a);
-    if (plant.links[link].removed && !routes_media) paths_.set_link_up(link, false);
+    const bool far = is_far(plant, plant.links[link]);  // nobody here speaks for it
+    if (link >= known) far ? paths_.set_link_up(link, true) : judge_links(plant.links[link].a);
+    if (plant.links[link].removed && (far || !routes_media)) paths_.set_link_up(link, false);
   }
+  judge_far_links();
 }
 
 // The far end may start at any time, so the wait is limited from when it was last silent.
@@ -292,7 +299,8 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
                    static_cast<Strain>(std::min(state.strain(), static_cast<std::uint32_t>(Strain::swamped))),
                    state.measured_ports(),
                    {state.figures().begin(), state.figures().end()},
-                   {state.captures_late_us() * 1us, state.outputs_early_us() * 1us}};
+                   {state.captures_late_us() * 1us, state.outputs_early_us() * 1us},
+                   {state.far_down().begin(), state.far_down().end()}};
   if (state.origin() >= kMaxProcesses || !is_credible(news)) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
   if (news > states_[state.origin()]) return adopt(state.origin(), news, ~port_bit(port));
@@ -311,14 +319,21 @@ void LinkStates::adopt(ProcessId origin, const State& state, PortMask tell) {
     map_untold_ = true;
     if (origin < plant_->processes.size()) tell_paths_of_measurements(origin);
   }
-  if (old.down == state.down && old.drained == state.drained) return;
+  if (old.down == state.down && old.drained == state.drained && old.far_down == state.far_down) return;
   map_untold_ = true;
   if (origin >= plant_->processes.size()) return;
   paths_.set_drained(origin, state.drained);
   judge_links(origin);
+  judge_far_links();
+}
+
+void LinkStates::judge_far_links() {
+  far_links_.judge(paths_,
+                   [&](ProcessId border) { return std::span<const LinkId>(states_[border].far_down); });
 }
 
 bool LinkStates::says_down(ProcessId origin, PortId port) const {
+  if (plant_->processes[origin].remote) return false;
   const bool added = plant_->processes[origin].ports[port].link >= plant_->edition.first.links;
   return ((states_[origin].down & port_bit(port)) != 0) != added;
 }
@@ -327,6 +342,7 @@ void LinkStates::judge_links(ProcessId origin) {
   const std::vector<Port>& ports = plant_->processes[origin].ports;
   for (PortId id = 0; id < ports.size(); ++id) {
     const Port& port = ports[id];
+    if (is_far(*plant_, plant_->links[port.link])) continue;
     paths_.set_link_up(port.link, !says_down(origin, id) && !says_down(port.peer, port.peer_port));
   }
 }
@@ -356,9 +372,15 @@ void LinkStates::set_drained(bool drained) { set_own(&State::drained, drained); 
 
 void LinkStates::set_strain(Strain strain) { set_own(&State::strain, strain); }
 
+void LinkStates::set_far_down(std::span<const LinkId> links) {
+  links = links.first(std::min(links.size(), FarLinks::kMostTold));
+  set_own(&State::far_down, std::vector(links.begin(), links.end()));
+}
+
 void LinkStates::set_measurements(const LinkMeter& meter) {
   const State& old = states_[self_];
-  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean)};
+  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean),
+            old.far_down};
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const WayFigures way = meter.way_in(port).value_or(way_of(old, port));
     if (way == WayFigures{}) continue;
@@ -451,6 +473,7 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
   state.mutable_figures()->Assign(states_[origin].figures.begin(), states_[origin].figures.end());
   state.set_captures_late_us(states_[origin].lean.captures_late / 1us);
   state.set_outputs_early_us(states_[origin].lean.outputs_early / 1us);
+  state.mutable_far_down()->Assign(states_[origin].far_down.begin(), states_[origin].far_down.end());
 }
 
 void LinkStates::tell(PortId port, std::span<const ProcessId> origins, std::uint64_t briefing) {
@@ -465,7 +488,8 @@ void LinkStates::tell(PortId port, std::span<const ProcessId> origins, std::uint
     used = 0;
   };
   for (const ProcessId origin : origins) {
-    const std::size_t bytes = kStateBytes + kFigureBytes * states_[origin].figures.size();
+    const std::size_t bytes =
+        kStateBytes + kFigureBytes * (states_[origin].figures.size() + states_[origin].far_down.size());
     if (used > 0 && used + bytes > trunks_.control_room(port)) send();
     describe(origin, *message_.add_link_states());
     used += bytes;

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "mesh/far_links.h"
 #include "mesh/link_meter.h"
 #include "mesh/trunks.h"
 #include "plant/paths.h"
@@ -51,7 +52,8 @@ class LinkStates {
   // Until this is called, a restarted router keeps what its neighbours remember of it.
   void set_drained(bool drained);
   void set_strain(Strain strain);
-  void set_measurements(const LinkMeter& meter);  // likewise, for each figure that it does not have yet
+  void set_far_down(std::span<const LinkId> links);  // as a border router has it from its tie lines
+  void set_measurements(const LinkMeter& meter);     // likewise, for each figure that it does not have yet
 
   // Judges the process's own links and floods what has changed. Returns the ports that have fallen silent.
   PortMask poll(LocalTime now);
@@ -65,6 +67,7 @@ class LinkStates {
     PortMask measured_ports = 0;
     std::vector<std::int32_t> figures;  // as on the wire
     Lean lean;
+    std::vector<LinkId> far_down = {};
 
     auto operator<=>(const State&) const = default;
   };
@@ -103,6 +106,7 @@ class LinkStates {
   Nanos strain_pause() const;
   void tell_paths_of_strains();
   Nanos timeout_of(PortId port) const;
+  void judge_far_links();
   void judge_links(ProcessId origin);
   bool says_down(ProcessId origin, PortId port) const;
   void add_ports(LocalTime silent_at);
@@ -116,6 +120,7 @@ class LinkStates {
   Trunks& trunks_;
   std::vector<Neighbour> neighbours_;
   std::vector<State> states_;
+  FarLinks far_links_;
   std::ptrdiff_t remote_count_;  // of those: other regions', which say nothing here
   LocalTime polled_;
   std::uint64_t briefings_;  // from the time, so that no earlier run's is taken for one of them

@@ -62,6 +62,7 @@ void Station::take_edition(LocalTime now, const Plant& plant) {
   clock_.take_edition(plant);
   paths_.take_edition(plant);
   trunks_.take_edition(plant, self_);
+  trunks_.ties().take_edition(plant);
   link_states_.take_edition(now, plant);
   courier_.take_edition(plant);
   joins_.take_edition(plant);
@@ -106,13 +107,13 @@ bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
   if (link_states_.closed(port)) return true;
   if (!message_.ParseFromArray(body.data(), static_cast<int>(body.size()))) return false;
   TieLines& ties = trunks_.ties();
-  if (ties.has(port) ? !trunks_.kinship().hear_across_tie(port, message_, ties.hear(port, message_))
+  if (ties.has(port) ? !trunks_.kinship().hear_across_tie(port, message_)
                      : !trunks_.kinship().hear(port, message_)) {
     ++from_other_plant_;
     link_states_.heard_stranger(now, port);
     return true;
   }
-  if (ties.has(port)) ties.translate(port, message_, forwarder_.joined_by(port));
+  if (ties.has(port)) ties.translate(now, port, message_, forwarder_.joined_by(port));
   // Its sequence number must not make a join or hello that it has overtaken look stale.
   for (const wire::Parcel& parcel : message_.parcels()) courier_.on_parcel(now, port, parcel);
   if (!message_.parcels().empty()) return true;
@@ -240,9 +241,14 @@ void Station::watch_links(LocalTime now) {
     meter_.note_course(clock_.bearing(now));
   }
   link_states_.set_measurements(meter_);
+  if (trunks_.ties().any()) {
+    trunks_.ties().follow(paths_);
+    link_states_.set_far_down(trunks_.ties().far_links_down());
+  }
   for (PortId port = 0; port < trunks_.port_count(); ++port) {
     if (link_states_.closed(port)) clock_.close(port);
     if (clock_.gate_in(now, port).interrupts()) link_states_.await_clocks(now, port);
+    if (trunks_.ties().has(port) && !link_states_.closed(port)) trunks_.send_manifest(port);
     if (!link_states_.hello_due(now, port, joins_.has_news(port) || slots_.divided())) continue;
     message_.Clear();
     link_states_.fill(now, port, *message_.mutable_hello());

@@ -121,6 +121,7 @@ class Station : public Machine {
   StrainGauge& gauge() { return gauge_; }
   LinkStates& link_states() { return link_states_; }
   Hurries& hurries() { return hurries_; }
+  TieLines& ties() { return trunks_.ties(); }
   BigRuns& big() { return trunks_.big(); }
   Slots& slots() { return slots_; }
   Joins& joins() { return joins_; }

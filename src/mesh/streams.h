@@ -18,7 +18,9 @@ class Streams {
  public:
   explicit Streams(const Plant& plant)
       : flows_(plant.flows.size()), first_(std::min(flows_, plant.edition.first.flows)) {}
+  explicit Streams(std::uint32_t first_flows) : flows_(kMaxFlows), first_(first_flows) {}  // another region's
 
+  std::uint32_t first_flows() const { return first_; }
   std::size_t count() const { return 2 * std::size_t{flows_}; }
   StreamId of(FlowId flow, Plane plane) const {
     return plane == Plane::red ? (flow < first_ ? flow : 2 * flow)

@@ -14,7 +14,11 @@ TrunkQueue::TrunkQueue(Io& io, BigRuns& big, const BigRuns::Way& way)
 
 // Sequence numbers start from the time, which outruns any count that an earlier run reached.
 Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
-    : io_(io), big_(io), kinship_(plant.edition), ties_(plant, self), sequence_(epoch_ns(now)) {
+    : io_(io),
+      big_(io),
+      kinship_(plant.edition),
+      ties_(plant, self, epoch_ns(now)),
+      sequence_(epoch_ns(now)) {
   take_edition(plant, self);
 }
 
@@ -60,6 +64,13 @@ void Trunks::send_spans(PortId port) {
     said.set_packets(span.packets);
   }
   if (message.spans_size() > 0) send(port, Lane::live, message);
+}
+
+void Trunks::send_manifest(PortId port) {
+  constexpr int kPartsAtOnce = 16;  // so that a long one does not fill the line's queue
+  wire::TrunkMessage message;
+  for (int part = 0; part < kPartsAtOnce && ties_.tell(port, message, control_room(port)); ++part)
+    send(port, Lane::live, message);
 }
 
 void Trunks::flush_live(PortId port, wire::Cue cue) { live_[port].flush(cue); }

@@ -80,7 +80,8 @@ class Trunks {
 
   // Numbers and signs the message, sends it, and clears it for reuse.
   void send(PortId port, Lane lane, wire::TrunkMessage& message);
-  void send_spans(PortId port);  // after each hello
+  void send_spans(PortId port);     // after each hello
+  void send_manifest(PortId port);  // of a tie line: what is due of it
 
   void flush_live(PortId port, wire::Cue cue);  // which is sent even if nothing else is
   void flush_live();                            // with no cue

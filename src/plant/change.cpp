@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "plant/panels.h"
+#include "plant/region_change.h"
 #include "plant/renumber.h"
 #include "plant/timetable.h"
 
@@ -73,6 +74,7 @@ class Numberer {
  public:
   explicit Numberer(const Plant& running) : running_(running) {
     ids_.processes.rows = running.processes.size();
+    ids_.links.rows = running.links.size();
     ids_.sources.rows = running.sources.size();
     ids_.flows.rows = running.flows.size();
     ids_.destinations.rows = running.destinations.size();
@@ -83,16 +85,21 @@ class Numberer {
   // Values are drawn by id, so it is read again whenever the ids turn out to be others.
   Plant number_topology(const TopologyReader& read) {
     Plant file = read({});
-    for (const Process& process : file.processes)
-      number(ids_.processes, running_.processes, running_.process_ids, process.name,
-             [](ProcessId) { return true; });
-    match_links(file);
+    number_rest_of_topology(file);
     if (!are_positions(ids_.processes) || !are_positions(ids_.links))
       file = read({ids_.processes.of, ids_.links.of});
     const std::uint32_t links = ids_.links.rows;
     replace_altered_links(file);
     if (ids_.links.rows > links) file = read({ids_.processes.of, ids_.links.of});
     return file;
+  }
+
+  // By itself, for other regions' processes and links, which are read after this one's.
+  void number_rest_of_topology(const Plant& file) {
+    for (const Process& process : std::span(file.processes).subspan(ids_.processes.of.size()))
+      number(ids_.processes, running_.processes, running_.process_ids, process.name,
+             [](ProcessId) { return true; });
+    match_links(file);
   }
 
   void number_sources(const Plant& file) {
@@ -124,9 +131,8 @@ class Numberer {
  private:
   // A link has no name. An asymmetry may be drawn by the id that is sought, so it is compared afterwards.
   void match_links(const Plant& file) {
-    ids_.links = {.rows = static_cast<std::uint32_t>(running_.links.size())};
     std::vector<bool> taken(running_.links.size());
-    for (const Link& given : file.links) {
+    for (const Link& given : std::span(file.links).subspan(ids_.links.of.size())) {
       const Link link = without_asymmetry(with_ids(given));
       std::span<const Port> ports;
       if (link.a < running_.processes.size()) ports = running_.processes[link.a].ports;
@@ -212,7 +218,7 @@ void compare_processes(const Plant& running, const Plant& next, std::vector<std:
   for (ProcessId id = 0; id < running.processes.size(); ++id) {
     const Process& was = running.processes[id];
     const Process& is = next.processes[id];
-    if (is.removed) continue;
+    if (is.removed || was.remote || is.remote) continue;
     const char* what = was.role != is.role                                            ? "role"
                        : was.host != is.host                                          ? "host"
                        : was.address != is.address || was.interfaces != is.interfaces ? "address"
@@ -229,10 +235,11 @@ void compare_processes(const Plant& running, const Plant& next, std::vector<std:
 
 std::shared_ptr<Plant> next_edition(const Plant& running, std::uint64_t first_catalog, const PlantText& text,
                                     PlantTime now, const AskedOffsets& asked) {
-  if (running.region) throw PlantError("a plant with regions cannot yet be changed while it runs");
   Numberer numberer(running);
-  Plant file = parse_plant(text, running.edition.seed,
+  Plant file = parse_plant(for_same_region(running, text), running.edition.seed,
                            {running.name, std::bind_front(&Numberer::number_topology, &numberer)});
+  check_offsets_for_imports(file, asked);
+  numberer.number_rest_of_topology(file);
   numberer.number_sources(file);
   numberer.number_destinations(file);
   check_limits(numberer.ids());
@@ -254,6 +261,7 @@ Footprint footprint(const Plant& running, const Plant& next) {
   const Delta links = delta(running.links, next.links);
   for (const LinkId id : links.removed) add_link(running, id);
   for (const LinkId id : links.added) add_link(next, id);
+  if (lends_more(running, next)) found.has_links = found.has_trunks = true;
   return found;
 }
 
@@ -261,6 +269,7 @@ std::vector<std::string> needs_restart(const Plant& running, const Plant& next) 
   std::vector<std::string> causes;
   compare_settings(running, next, causes);
   compare_processes(running, next, causes);
+  if (running.region) compare_regions(running, next, causes);
   return causes;
 }
 

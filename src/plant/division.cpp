@@ -49,7 +49,7 @@ std::uint16_t Division::number_of(const std::string& region) const {
 }
 
 void Division::add_region(const Fields& entry) {
-  entry.allow_only({"each", "name", "imports", "ports"});
+  entry.allow_only({"each", "name", "imports", "ports", "port_offset"});
   for (const std::string& name : entry.names("name")) {
     if (parts_.size() == kMaxRegions)
       entry.fail("name", fmt::format("a plant has {} regions at most", kMaxRegions));
@@ -57,8 +57,11 @@ void Division::add_region(const Fields& entry) {
     add_name(entry, name, numbers_);
     Part& part = parts_.emplace_back(Part{entry});
     for (const std::string_view kind : kDividedKinds) part.entries[std::string(kind)] = {};
-    addresses_.push_back({name, port_count_});
-    port_count_ += entry.integer("ports", 3, 65'535, kUsualRegionPorts);
+    const std::uint32_t next =
+        addresses_.empty() ? 0 : addresses_.back().first_port + addresses_.back().ports;
+    const std::uint32_t first = entry.has("port_offset") ? entry.integer("port_offset", 0, 65'535) : next;
+    addresses_.push_back({name, first, entry.integer("ports", 3, 65'535, kUsualRegionPorts)});
+    port_count_ = std::max(port_count_, first + addresses_.back().ports);
   }
 }
 

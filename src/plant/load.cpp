@@ -203,7 +203,17 @@ std::vector<std::uint8_t> plant_file::Attachments::read_binary(const std::string
 
 std::set<std::string> files_in_base64(const PlantText& text) {
   std::set<std::string> names;
-  parse(text, std::nullopt, 0, {}, &names);
+  const toml::table table = parse_toml(text.toml, text.file_name);
+  if (!table.contains("region")) parse(text, std::nullopt, 0, {}, &names);
+  // A backup has only the files that its own region reads.
+  for (const RegionAddress& region : table.contains("region")
+                                         ? plant_file::Division(plant_file::Fields(table)).addresses()
+                                         : std::vector<RegionAddress>())
+    try {
+      parse({text.file_name, text.toml, text.files, region.name}, std::nullopt, 0, {}, &names);
+    } catch (const PlantError&) {
+      continue;
+    }
   return names;
 }
 
@@ -227,6 +237,8 @@ bool names_regions(const std::filesystem::path& file) try {
 } catch (const std::runtime_error&) {
   return false;
 }
+
+bool names_regions(const PlantText& text) { return parse_toml(text.toml, text.file_name).contains("region"); }
 
 void for_each_region(const std::filesystem::path& file, std::uint64_t seed,
                      const std::function<void(Plant)>& use) {

@@ -25,6 +25,7 @@ Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0, cons
 
 // False too for a file that cannot be read, which is for load_plant to complain of.
 bool names_regions(const std::filesystem::path& file);
+bool names_regions(const PlantText& text);  // throws PlantError
 
 // Gives each region's plant in turn, or else the whole plant. It also finds the mistakes that no one region
 // can see.

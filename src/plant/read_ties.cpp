@@ -83,23 +83,20 @@ std::vector<FlowId> flows_imported_by(const Fields& region, const Plant& part) {
   return flows;
 }
 
-std::uint64_t digest_of_text(std::uint64_t digest, std::string_view text) {
-  for (const unsigned char byte : text) digest = mix(digest, byte);
-  return digest;
-}
-
-// Of all that the two ends must agree on, for a label to mean the same media at both.
-std::uint64_t digest_of_flows(const Plant& part, const std::string& region, std::span<const FlowId> flows) {
+// A key is of all that the two ends must agree on, for a label to mean the same media at both.
+std::vector<Crossing> with_keys(const Plant& part, const std::string& region, std::span<const FlowId> flows) {
   std::vector<std::uint64_t> of_row;
   for (const Flow& flow : part.flows.stored()) {
     const std::uint64_t packing = mix(packets_per_frame(flow.format), trunk_bit_rate(flow.format));
     of_row.push_back(digest_of_text(
         packing, fmt::format("{} {} {}", flow.level, describe(flow.format), part.processes[flow.node].name)));
   }
-  std::uint64_t digest = digest_of_text(part.tick.count(), region);
+  const std::uint64_t home = digest_of_text(part.tick.count(), region);
+  std::vector<Crossing> keyed;
+  keyed.reserve(flows.size());
   for (const FlowId flow : flows)
-    digest = digest_of_text(mix(digest, flow) + of_row[part.flows.place(flow)], part.source_of(flow).name);
-  return digest;
+    keyed.push_back({flow, digest_of_text(home + of_row[part.flows.place(flow)], part.source_of(flow).name)});
+  return keyed;
 }
 
 class TieReader {
@@ -183,17 +180,16 @@ class TieReader {
       near_ends.push_back({border_named(*tie, tie->own, own_), planes, line.capacity});
       far_ends.push_back({border_named(*tie, tie->far, far), planes, line.capacity});
     }
-    TiedRegion tied{.number = number,
-                    .first_import = static_cast<FlowId>(flow_places_.size()),
-                    .imports = flows_imported_by(entry(), far),
-                    .exports = flows_imported_by(division_.entry_of(number), own_)};
-    tied.digest = digest_of_flows(own_, region_.name(), tied.exports) +
-                  digest_of_flows(far, region_.all[number].name, tied.imports);
-    if (!tied.exports.empty()) region_.backlog = std::max(region_.backlog, backlog);
-    lend(tied.exports, near_ends);
+    const std::vector<FlowId> imports = flows_imported_by(entry(), far);
+    const std::vector<FlowId> exports = flows_imported_by(division_.entry_of(number), own_);
+    TiedRegion tied{number, with_keys(far, region_.all[number].name, imports),
+                    with_keys(own_, region_.name(), exports)};
+    for (FlowId id = flow_places_.size(); Crossing & each : tied.imports) each.id = id++;
+    if (!exports.empty()) region_.backlog = std::max(region_.backlog, backlog);
+    lend(exports, near_ends);
 
-    const std::vector<ProcessId> ids = add_ways(number, far, tied.imports, far_ends);
-    add_sources(number, far, tied.imports, ids);
+    const std::vector<ProcessId> ids = add_ways(number, far, imports, far_ends);
+    add_sources(number, far, imports, ids);
     for (std::size_t i = 0; i < ties.size(); ++i)
       add_line(*ties[i], lines[i], near_ends[i].router, ids[far_ends[i].router]);
     region_.tied.push_back(std::move(tied));
@@ -202,14 +198,12 @@ class TieReader {
   // Returns the id that each of that region's processes has here, or kLeftOut.
   std::vector<ProcessId> add_ways(std::uint16_t number, const Plant& far, std::span<const FlowId> imports,
                                   std::span<const Border> ends) {
-    const Paths paths(far);
     std::vector<bool> kept(far.processes.size());
     for (const Border& end : ends) kept[end.router] = true;
-    for (const auto& [origin, rate] : bit_rates_by_node(far, imports)) {
-      kept[origin] = true;
-      for (const Plane plane : kPlanes)
-        for_each_inlet(far, paths, origin, plane, ends, [&](ProcessId at, const Port&) { kept[at] = true; });
-    }
+    for (const FlowId flow : imports) kept[far.flows[flow].node] = true;
+    // Not only those on the shortest ways, or a flow that had gone round a fault would seem to have none.
+    for (ProcessId id = 0; id < kept.size() && !imports.empty(); ++id)
+      kept[id] = kept[id] || far.processes[id].role == Role::router;
     std::vector<ProcessId> ids(far.processes.size(), kLeftOut);
     for (ProcessId id = 0; id < far.processes.size(); ++id) {
       if (!kept[id]) continue;

@@ -86,6 +86,10 @@ void write_remains(const Plant& running, const Numbering& numbering, Record& rec
     link.set_a(running.links[id].a);
     link.set_b(running.links[id].b);
   }
+  const std::vector<bool> processes = kept(numbering.processes);
+  for (ProcessId id = 0; id < running.processes.size(); ++id) {
+    if (!processes[id] && running.processes[id].remote) record.add_removed_remote(id);
+  }
   std::map<DestinationId, Vacancy> vacancies = running.edition.vacancies;
   const std::vector<bool> destinations = kept(numbering.destinations);
   for (DestinationId id = 0; id < record.first_destinations(); ++id) {
@@ -130,6 +134,10 @@ Plant later_edition(const Record& record, const Numbering& ids, Plant file) {
 
   Plant plant = renumber(std::move(file), ids, removed);
   require(read_offsets(record, plant));
+  for (const ProcessId id : record.removed_remote()) {
+    require(plant.region && id < plant.processes.size() && plant.processes[id].removed);
+    plant.processes[id].remote = true;
+  }
   Edition& edition = plant.edition;
   edition.digests.assign(record.digests().begin(), record.digests().end());
   edition.first = {record.first_processes(), record.first_links(), record.first_flows(),

@@ -1,13 +1,14 @@
 // What a process of one region knows of the others. journal/regions.md has the design.
 //
-// A region's Plant has its own processes, links, sources and destinations first. Then, for each region that
-// it has tie lines to, come the sources that it imports, and the `remote` processes on their way here.
+// Beside its own things, a region's Plant has the sources that it imports from each region that it has tie
+// lines to, with their nodes and that region's routers as `remote` processes.
 // So ids mean nothing outside a region, and a tie line's ends translate them.
 #pragma once
 
 #include <algorithm>
 
 #include "plant/plant.h"
+#include "plant/seeded.h"
 
 namespace fabric {
 
@@ -23,18 +24,23 @@ struct RegionAddress {
   };
 
   std::string name;
-  std::uint32_t first_port = 0;           // counted from the base
+  std::uint32_t first_port = 0;  // counted from the base
+  std::uint32_t ports = 0;
   std::vector<Replica> replicas;          // which are its first processes
   std::vector<std::string> destinations;  // as patterns, since their names would grow with the plant
 };
 
-// A region at the other end of some tie lines.
+// Something that both ends of a tie line know.
+struct Crossing {
+  std::uint32_t id = 0;   // here
+  std::uint64_t key = 0;  // the same there, if their files agree on it
+};
+
+// A region at the other end of some tie lines, and the flows that may cross them.
 struct TiedRegion {
   std::uint16_t number = 0;
-  FlowId first_import = 0;      // here, where the others follow it
-  std::vector<FlowId> imports;  // by their ids there, rising
-  std::vector<FlowId> exports;  // by their ids here, rising
-  std::uint64_t digest = 0;     // of both lists: the same at both ends, if their files agree on them
+  std::vector<Crossing> imports;
+  std::vector<Crossing> exports;
 };
 
 struct Region {
@@ -50,23 +56,29 @@ struct Region {
   std::vector<std::uint32_t> source_numbers;  // by source: see source_number
 
   const std::string& name() const { return all[number].name; }
-  std::uint32_t end_port() const {
-    return number + 1U < all.size() ? all[number + 1].first_port : port_count;
-  }
 };
 
 inline bool is_tie_line(const Plant& plant, const Link& link) {
   return plant.processes[link.a].remote != plant.processes[link.b].remote;
 }
 
-inline const std::string& region_of(const Plant& plant, ProcessId process) {
-  return plant.region->all[plant.processes[process].region].name;
+inline bool is_far(const Plant& plant, const Link& link) {  // within another region
+  return plant.processes[link.a].remote && plant.processes[link.b].remote;
 }
 
-// The same in every region. In a plant with regions, it is above all ids.
-inline std::uint32_t process_number(const Plant& plant, ProcessId id) {
-  const Process& process = plant.processes[id];
-  return plant.region ? (process.region + 1) * kMaxProcesses + process.id_at_home : id;
+inline bool is_border(const Plant& plant, ProcessId process) {  // of either region
+  return plant.region && std::ranges::any_of(plant.processes[process].ports, [&](const Port& port) {
+           return !plant.links[port.link].removed && is_tie_line(plant, plant.links[port.link]);
+         });
+}
+
+inline std::uint64_t digest_of_text(std::uint64_t digest, std::string_view text) {
+  for (const unsigned char byte : text) digest = mix(digest, byte);
+  return digest;
+}
+
+inline const std::string& region_of(const Plant& plant, ProcessId process) {
+  return plant.region->all[plant.processes[process].region].name;
 }
 
 // The same in every region, for the test signal.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "plant/region.h"
+
 namespace fabric {
 namespace {
 
@@ -59,6 +61,19 @@ void translate_references(Plant& plant, const Numbering& ids) {
   plant.destination_ids.renumber(ids.destinations.of);
 }
 
+Region renumbered(Region region, const Numbering& ids) {
+  for (TiedRegion& tied : region.tied) {
+    for (Crossing& flow : tied.imports) translate(flow.id, ids.flows);
+    for (Crossing& flow : tied.exports) translate(flow.id, ids.flows);
+  }
+  const std::vector lent =
+      std::exchange(region.lent, std::vector<std::int64_t>(2 * std::size_t{ids.links.rows}));
+  for (std::size_t way = 0; way < lent.size(); ++way)
+    region.lent[2 * std::size_t{ids.links.of[way / 2]} + way % 2] = lent[way];
+  spread(region.source_numbers, ids.sources, ~std::uint32_t{0});
+  return region;
+}
+
 // Every flow needs a source, and a source is only ever removed with its flows.
 void gather_removed_flows(Plant& plant) {
   const auto source = std::ranges::find(plant.sources, true, &Source::removed);
@@ -78,6 +93,7 @@ bool are_positions(const Numbering::Ids& ids) {
 Plant renumber(Plant file, const Numbering& ids, const RemovedLinks& removed) {
   Plant plant = std::move(file);
   translate_references(plant, ids);
+  if (plant.region) plant.region = std::make_shared<const Region>(renumbered(*plant.region, ids));
   const Rate rate = plant.house_rate;
   spread(plant.processes, ids.processes, {.name = kRemoved, .removed = true});
   spread(plant.links, ids.links, {.media = false, .removed = true, .capacity = 1});

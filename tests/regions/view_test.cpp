@@ -22,6 +22,13 @@ std::vector<std::string> remote_names(const Plant& plant) {
   return names;
 }
 
+std::set<std::uint64_t> keys_of(const std::vector<Crossing>& flows) {
+  std::set<std::uint64_t> keys;
+  for (const Crossing& flow : flows) keys.insert(flow.key);
+  EXPECT_EQ(keys.size(), flows.size());
+  return keys;
+}
+
 void expect_mistake(const Edits& edits, const std::string& words, const std::string& region = "east") {
   EXPECT_THAT([&] { compass(region, edits); }, ThrowsMessage<PlantError>(HasSubstr(words)));
 }
@@ -54,8 +61,8 @@ TEST(View, IsRebuiltFromItsRecord) {
 TEST(View, TwoRegionsAgreeOnAllThatTheyShare) {
   const Plant east = compass("east");
   const Plant west = compass("west");
-  EXPECT_EQ(east.region->tied[0].digest, west.region->tied[0].digest);
-  EXPECT_EQ(east.region->tied[0].imports, west.region->tied[0].exports);
+  EXPECT_EQ(keys_of(east.region->tied[0].imports), keys_of(west.region->tied[0].exports));
+  EXPECT_EQ(keys_of(east.region->tied[0].exports), keys_of(west.region->tied[0].imports));
   EXPECT_EQ(source_number(east, east.source_ids.at("west-cam3")),
             source_number(west, west.source_ids.at("west-cam3")));
   EXPECT_NE(source_number(east, east.source_ids.at("west-cam3")),
@@ -64,18 +71,18 @@ TEST(View, TwoRegionsAgreeOnAllThatTheyShare) {
     const ProcessId there = west.process_ids.at(name);
     const ProcessId here = east.process_ids.at(name);
     EXPECT_EQ(east.processes[here].slot_phase, west.processes[there].slot_phase);
-    EXPECT_EQ(process_number(east, here), process_number(west, there));
     EXPECT_EQ(runtime::PortLayout(east, 7000).http_port(here),
               runtime::PortLayout(west, 7000).http_port(there));
   }
 }
 
-TEST(View, AFileThatDiffersInWhatCrossesHasAnotherDigest) {
-  const std::uint64_t digest = compass("east").region->tied[0].digest;
-  EXPECT_EQ(compass("east", {{"mon{1..6}", "mon{1..9}"}}).region->tied[0].digest, digest);
-  for (const auto& edit :
-       Edits{{"packets_per_frame = 6", "packets_per_frame = 9"}, {"cam{1..6}", "cam{6,1,2,3,4,5}"}})
-    EXPECT_NE(compass("east", {edit}).region->tied[0].digest, digest) << edit.second;
+TEST(View, AFlowsKeyGoesByItsNameAndFormatAndNotItsPlace) {
+  const auto keys = [](const Edits& edits) {
+    return keys_of(compass("east", edits).region->tied[0].imports);
+  };
+  EXPECT_EQ(keys({{"mon{1..6}", "mon{1..9}"}, {"cam{1..6}", "cam{6,1,2,3,4,5}"}}), keys({}));
+  EXPECT_NE(keys({{"packets_per_frame = 6", "packets_per_frame = 9"}}), keys({}));
+  EXPECT_NE(keys({{"cam{1..6}", "cam{0..5}"}, {"route = \"{region}-cam{1..6}\"", ""}}), keys({}));
 }
 
 // By way of the west's router, the east's two would be fewer hops apart than by their own links.
@@ -138,12 +145,6 @@ TEST(View, MistakesAreNamed) {
         runtime::PortLayout(compass("east", {{"ports = 40", "ports = 20"}}), 7000);
       },
       ThrowsMessage<std::invalid_argument>(HasSubstr("needs `ports = 21`")));
-}
-
-TEST(View, CannotYetBeChangedOnAir) {
-  const Plant east = compass("east");
-  EXPECT_THAT([&] { next_edition(east, 0, east.edition.text, {}); },
-              ThrowsMessage<PlantError>(HasSubstr("cannot yet")));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "app/cli/options.h"
 #include "app/cli/print.h"
 #include "plant/load.h"
+#include "plant/region.h"
 #include "web/api/plant_text.h"
 
 namespace fabric::cli {
@@ -54,14 +55,17 @@ void keep_changes(const json::value& rehearsed, json::object& answer) {
 
 // Asks for a new edition, and waits until the plant runs it.
 struct PlantChange {
-  Exit make(const json::object& order) const {
+  Exit make(const json::object& order, const std::string& region = {}) const {
     Replicas replicas(options.client);
+    if (!region.empty()) replicas.turn_to(region);
     Answer answer = rehearse(replicas, order);
     if (!options.dry_run) {
       const json::value rehearsed =
           std::exchange(answer, ask_change(replicas, "POST", path, order, options)).body;
       keep_changes(rehearsed, answer.body.as_object());
     }
+    if (!region.empty()) answer.body.as_object()["region"] = region;
+    if (!region.empty() && !options.client.json) std::cout << printable(region) << ":\n";
     const bool accepted = text_of(answer.body, "outcome") == "accepted";
     if (!accepted && (answer.in_doubt || text_of(answer.body, "refusal") != "invalid"))
       return report_salvo(answer, options.client.json);
@@ -160,12 +164,54 @@ struct Apply : PlantChange {
   }
 
   Exit run() const {
-    if (names_regions(file))
-      throw Failure(Exit::error, "a file with regions cannot yet be applied to a running plant");
-    const PlantText text = load_plant(file).edition.text;
-    return make({{"file_name", std::filesystem::path(file).filename().string()},
-                 {"toml", text.toml},
-                 {"files", api::files_of(text)}});
+    if (names_regions(file)) return apply_by_region();
+    return make(order_of(load_plant(file)));
+  }
+
+  json::object order_of(const Plant& plant) const {
+    return {{"file_name", std::filesystem::path(file).filename().string()},
+            {"toml", plant.edition.text.toml},
+            {"files", api::files_of(plant.edition.text)}};
+  }
+
+  // Each region has editions of its own. None is changed unless all would accept the file.
+  Exit apply_by_region() const {
+    std::vector<std::pair<std::string, json::object>> orders;
+    for_each_region(file, 0,
+                    [&](const Plant& part) { orders.emplace_back(part.region->name(), order_of(part)); });
+    Replicas replicas(options.client);
+    const json::value plant = replicas.read("/api/v1/plant").body;
+    if (!plant.as_object().contains("regions")) return make(orders.front().second);  // which says why not
+    const auto runs = [&](const std::string& region) {
+      return replicas.keep_to_own_region()
+                 ? region == text_of(plant, "region")
+                 : std::ranges::count(plant.at("regions").as_array(), json::value(region)) != 0;
+    };
+    for (const auto& [region, order] : orders) {
+      if (runs(region) || replicas.keep_to_own_region()) continue;
+      std::cerr << printable(fmt::format(
+                       "\"{0}\" is new: start it with `fabric up --region {0} --dir DIR/{0}`", region))
+                << '\n';
+    }
+    std::erase_if(orders, [&](const auto& each) { return !runs(each.first); });
+    if (orders.empty()) throw Failure(Exit::error, "the file has none of the regions that run");
+    // The one that answers learns of a new region last, so a second try would not take that for a running
+    // one.
+    std::stable_partition(orders.begin(), orders.end(),
+                          [&](const auto& each) { return each.first != text_of(plant, "region"); });
+
+    PlantChange trial = *this;
+    trial.options.dry_run = true;
+    for (const auto& [region, order] : options.dry_run ? decltype(orders)() : orders) {
+      replicas.turn_to(region);
+      if (text_of(rehearse(replicas, order).body, "outcome") == "accepted") continue;
+      if (const Exit exit = trial.make(order, region); exit != Exit::ok) return exit;
+    }
+    Exit worst = Exit::ok;
+    for (const auto& [region, order] : orders) {
+      if (const Exit exit = make(order, region); worst == Exit::ok) worst = exit;
+    }
+    return worst;
   }
 
   std::string file;

@@ -182,6 +182,8 @@ Replicas::Replicas(const ClientOptions& options)
 
 bool Replicas::span_regions() const { return region_ == regions::kEveryRegion; }
 
+bool Replicas::keep_to_own_region() const { return region_ == regions::kOwnRegion; }
+
 bool Replicas::have_changed(const ClientOptions& options) const try {
   const std::vector<std::string> now = find_urls(options);
   return !now.empty() && now != given_;

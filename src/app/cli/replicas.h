@@ -53,6 +53,8 @@ class Replicas {
 
   std::vector<std::string> urls() const;
   bool span_regions() const;
+  bool keep_to_own_region() const;  // as for a region's folder
+  void turn_to(const std::string& region) { region_ = region; }
   bool have_changed(const ClientOptions& options) const;  // `plant.json` lists others by now
 
   // Tries until time runs out, and prefers a replica that has a quorum. `confirmed` says whether it had.

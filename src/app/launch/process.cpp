@@ -267,7 +267,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
        .aired = aired_disk(options.plant.dir / "aired" / options.name,
                            node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop),
        .add_routes = disk ? hosts_api({options.plant.dir, options.name}, link_key) : nullptr,
-       .other_regions = region_transport(plant, options.plant.base_port, credentials, worker.context())});
+       .other_regions = region_transport([&] { return running->editions->latest(); }, options.plant.base_port,
+                                         credentials, worker.context())});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
     node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));

@@ -7,17 +7,20 @@
 
 namespace fabric::launch {
 
-regions::Transport region_transport(const Plant& plant, std::uint16_t base_port,
-                                    const Credentials& credentials, boost::asio::io_context& context) {
-  if (!plant.region) return {};
+regions::Transport region_transport(std::function<std::shared_ptr<const Plant>()> latest,
+                                    std::uint16_t base_port, const Credentials& credentials,
+                                    boost::asio::io_context& context) {
   struct Clients {
     std::mutex mutex;
     std::map<std::string, http::Client> by_url;  // of those that have been needed
   };
-  const auto send = [region = plant.region, base_port, &context, tls = credentials.has_value(),
+  const auto send = [latest = std::move(latest), base_port, &context, tls = credentials.has_value(),
                      access = access_as_replica(credentials), clients = std::make_shared<Clients>()](
                         regions::RegionNumber to, std::size_t replica, web::Request request,
                         std::chrono::milliseconds silence, regions::Transport::Done done) {
+    const std::shared_ptr<const Region> region = latest()->region;
+    if (to >= region->all.size() || replica >= region->all[to].replicas.size())
+      return boost::asio::post(context, [done = std::move(done)] { done({{}, "it has left the plant"}); });
     const RegionAddress::Replica& at = region->all[to].replicas[replica];
     const std::string url = runtime::url_at(
         at.address, runtime::port_in_region(region->all[to], replica, at.stated_port, base_port), tls);

@@ -6,8 +6,9 @@
 
 namespace fabric::launch {
 
-// Empty in a plant with no regions.
-regions::Transport region_transport(const Plant& plant, std::uint16_t base_port,
-                                    const Credentials& credentials, boost::asio::io_context& context);
+// It finds them by the latest edition.
+regions::Transport region_transport(std::function<std::shared_ptr<const Plant>()> latest,
+                                    std::uint16_t base_port, const Credentials& credentials,
+                                    boost::asio::io_context& context);
 
 }  // namespace fabric::launch

@@ -109,6 +109,10 @@ LocalTime RouterRole::work(LocalTime now, bool tick) {
   queued_bytes_ = 0;
   if (const auto drained = heartbeat_.drained()) follow_drain(now, *drained);
   heartbeat_.set_standby(head_starts_.standby_flowing(now));
+  if (ties().any()) {
+    ties().set_absent(heartbeat_.absent_exports(now));
+    heartbeat_.set_absent_imports(ties().absent_imports());
+  }
   heartbeat_.poll(now);
   return offer_due;
 }

@@ -122,9 +122,12 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port, bool only_st
     port_count_ = plant.region->all[plant.region->number].first_port;
     for (ProcessId id = 0; id < sets_.size(); ++id) {
       const Process& process = plant.processes[id];
-      sets_[id] = {process.remote ? port_in_region(plant.region->all[process.region], process.id_at_home,
-                                                   process.first_port, base_port)
-                                  : deal(id, 0)};
+      if (process.remote) {
+        sets_[id] = {port_in_region(plant.region->all[process.region], process.id_at_home, process.first_port,
+                                    base_port)};
+      } else if (id < plant.edition.first.processes) {
+        sets_[id] = {deal(id, 0)};
+      }
     }
   }
   const auto give = [&](ProcessId process, std::size_t sets) {
@@ -160,12 +163,13 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port, bool only_st
     give(id, 1);
     give_pair(id);
   }
-  if (plant.region && port_count_ > plant.region->end_port()) {
-    throw std::invalid_argument(
-        fmt::format("the region \"{}\" needs `ports = {}` at least", plant.region->name(),
-                    port_count_ - plant.region->all[plant.region->number].first_port));
+  if (plant.region) {
+    const RegionAddress& own = plant.region->all[plant.region->number];
+    if (const std::size_t needed = std::exchange(port_count_, plant.region->port_count) - own.first_port;
+        needed > own.ports)
+      throw std::invalid_argument(
+          fmt::format("the region \"{}\" needs `ports = {}` at least", own.name, needed));
   }
-  if (plant.region) port_count_ = plant.region->port_count;
   if (base_port == 0 || base_port + port_count_ > 65'536) {
     throw std::invalid_argument(fmt::format("the plant needs {} ports, so its base port must be from 1 to {}",
                                             port_count(), 65'536 - static_cast<int>(port_count())));

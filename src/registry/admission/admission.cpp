@@ -62,6 +62,25 @@ Nanos wait_for_past(Nanos past, double slowness) {
   return std::chrono::duration_cast<Nanos>(awaited * std::min(slowness, 1.0));
 }
 
+std::string fault_beyond_border(const Plant& plant, const Paths& paths, ProcessId origin) {
+  const auto is_reached = [&](Plane plane) {
+    const Paths::Hops& hops = paths.hops_to(origin, plane);
+    return std::ranges::any_of(present(plant.processes),
+                               [&](ProcessId id) { return hops[id] != Paths::kUnreachable; });
+  };
+  if (std::ranges::any_of(kPlanes, is_reached)) return {};
+  const auto leads_there = [&](LinkId id) {
+    const Link& link = plant.links[id];
+    return is_tie_line(plant, link) && paths.link_up(id) &&
+           plant.processes[plant.processes[link.a].remote ? link.a : link.b].region ==
+               plant.processes[origin].region;
+  };
+  return std::ranges::any_of(present(plant.links), leads_there)
+             ? fmt::format(R"(: "{}" is down or cut off, in the region "{}")", plant.processes[origin].name,
+                           region_of(plant, origin))
+             : fmt::format(R"(: the region "{}" is out of reach)", region_of(plant, origin));
+}
+
 }  // namespace
 
 bool has_two_clocks(const Plant& plant, const Route& route) {
@@ -226,7 +245,7 @@ Admitted Admission::check(DestinationId id, const Route& route) {
     result.refusal =
         fmt::format("no path carries {} to \"{}\"", describe_flow(plant_, cut_off), destination.name);
     if (const ProcessId origin = plant_.flows[cut_off].node; plant_.processes[origin].remote)
-      result.refusal += fmt::format(": the region \"{}\" is out of reach", region_of(plant_, origin));
+      result.refusal += fault_beyond_border(plant_, paths_, origin);
   } else if (result.refusal.empty() && full_way_) {
     result.slow = true;
     result.refusal =

@@ -52,8 +52,12 @@ void FlowTrees::take_edition() {
 void FlowTrees::grow() {
   const Plant& plant = plant_;
   up_.resize(plant.links.size(), true);
-  if (loads_.empty() && plant.region) loads_ = plant.region->lent;
   loads_.resize(plant.links.size() * 2);
+  if (plant.region) {
+    lent_.resize(plant.region->lent.size());
+    for (std::size_t way = 0; way < lent_.size(); ++way)
+      loads_[way] += plant.region->lent[way] - std::exchange(lent_[way], plant.region->lent[way]);
+  }
   for (const Link& link : std::span(plant.links).subspan(ways_.size() / 2)) {
     for (const ProcessId from : {link.a, link.b}) {
       ways_.push_back({from});

@@ -119,6 +119,7 @@ class FlowTrees {
   bool all_up_ = true;
   std::vector<WayFacts> ways_;
   std::vector<std::int64_t> loads_;         // by way
+  std::vector<std::int64_t> lent_;          // the part of those that is set aside for other regions
   std::vector<std::int64_t> capacities_;    // likewise
   std::vector<std::uint32_t> first_ports_;  // by process: its place in `ways_in_`
   std::vector<Way> ways_in_;                // by port

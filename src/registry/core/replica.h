@@ -102,6 +102,7 @@ class Replica final : public log::Application {
   void ignore(ProcessId from);
   void on_report(ProcessId from, const pb::Report& report);
   bool has_lost(Era era, Revision revision, SittingId sitting) const;
+  void tell_borders(const std::vector<FlowId>* was_absent, ProcessId node);
   void check_history(ProcessId node);
   void on_leaders_hints(ProcessId leader, const pb::Hint& notice);
   void on_request(ProcessId from, const pb::Request& message);

@@ -3,6 +3,7 @@
 
 #include "control/codec.h"
 #include "control/timing.h"
+#include "plant/region.h"
 #include "registry/as_run/recorder.h"
 #include "registry/core/replica.h"
 #include "registry/core/venue_limits.h"
@@ -111,11 +112,22 @@ void Replica::ignore(ProcessId from) {
                  context.plant.processes[from].name);
 }
 
+// Their heartbeats are a second apart, and meanwhile other regions would refuse a source that is back.
+void Replica::tell_borders(const std::vector<FlowId>* was_absent, ProcessId node) {
+  const std::vector<FlowId>* absent = context.evidence.of(node).absent.get();
+  if (absent != nullptr && was_absent != nullptr ? *absent == *was_absent : absent == was_absent) return;
+  pb::Control probe;
+  probe.set_probe(true);
+  for (const ProcessId border : context.evidence.borders()) context.channel.send(border, probe);
+}
+
 void Replica::on_report(ProcessId from, const pb::Report& report) {
   if (report.edition() < context.plant.edition.number()) publisher_.offer_edition(from);
   publisher_.note_report(from, report);
   pb::Control answer;
+  const auto was_absent = context.evidence.of(from).absent;
   if (context.evidence.hear(from, report, *answer.mutable_grant())) {
+    if (context.plant.processes[from].role == Role::node) tell_borders(was_absent.get(), from);
     check_history(from);
     if (!report.observations().empty()) listeners.note_news();
     if (report.asked_epoch() > context.log->epoch()) context.evidence.estrange(from, report.asked_epoch());
@@ -145,6 +157,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
     answer.mutable_grant()->set_drained(context.is_drained(from));
     answer.mutable_grant()->set_epoch(context.log->epoch());
     answer.mutable_grant()->set_drains_revision(rank_of_drain(context, from));
+    if (is_border(context.plant, from)) context.evidence.list_absent_exports(*answer.mutable_grant());
   }
   if (has_quorum && report.users_version() < context.state.users()->version())
     *answer.mutable_grant()->mutable_users() = *context.state.users();

@@ -13,7 +13,7 @@ bool Rescheduler::is_present(FlowId flow) const {
   if (!context_.plant.has_flow(flow) || context_.plant.flows[flow].removed) return false;
   const ProcessId sender = context_.plant.flows[flow].node;
   return !context_.evidence.silent_for(sender, timing::kContact) &&
-         !context_.evidence.of(sender).reports_absent(flow);
+         !context_.evidence.of(sender).reports_absent(flow) && !context_.evidence.is_absent(flow);
 }
 
 // A spare wakes only once the take has been stored, which may be as late as the take's frame.

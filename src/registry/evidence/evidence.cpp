@@ -2,6 +2,8 @@
 
 #include "base/io/sabotage.h"
 #include "control/codec.h"
+#include "control/timing.h"
+#include "plant/region.h"
 
 namespace fabric::registry {
 namespace {
@@ -37,11 +39,30 @@ void Evidence::take_edition() {
     if (plant_.processes[id].removed) testimony_[id] = {};
   }
   edition_ = plant_.edition.number();
+  borders_ = present(plant_.processes);
+  std::erase_if(borders_, [&](ProcessId id) { return !is_border(plant_, id); });
   takes_.forget_removed(plant_);
   const auto nothing = std::make_shared<const Observation>();
   while (observations_.size() < plant_.destinations.size()) observations_.push_back(nothing);
   for (DestinationId id = 0; id < observations_.size(); ++id) {
     if (plant_.destinations[id].removed) observations_.set(id, nothing);
+  }
+}
+
+bool Evidence::is_absent(FlowId flow) const {
+  const auto says_so = [&](ProcessId id) {
+    return age(id) <= timing::kEvidenceAge && of(id).reports_absent(flow);
+  };
+  const ProcessId node = plant_.flows[flow].node;
+  return plant_.processes[node].remote ? std::ranges::any_of(borders_, says_so) : says_so(node);
+}
+
+void Evidence::list_absent_exports(pb::Grant& grant) const {
+  for (ProcessId id = 0; id < testimony_.size(); ++id) {
+    if (!of(id).absent || plant_.processes[id].role != Role::node || age(id) > timing::kEvidenceAge) continue;
+    for (const FlowId flow : *of(id).absent) {
+      if (flow < plant_.flows.size() && !plant_.flows[flow].spare) grant.add_absent_exports(flow);
+    }
   }
 }
 

@@ -94,6 +94,12 @@ class Evidence {
     return age(process) > time && listening_for() > time && !plant_.processes[process].remote;
   }
 
+  // By a recent report: its node's, or for another region's flow a border router's.
+  bool is_absent(FlowId flow) const;
+
+  const std::vector<ProcessId>& borders() const { return borders_; }  // this region's routers at tie lines
+  void list_absent_exports(pb::Grant& grant) const;
+
   const std::vector<LatestReport>& all() const { return testimony_; }
   const std::shared_ptr<const Observation>& observation(DestinationId id) const { return observations_[id]; }
   Observations freeze_observations() { return observations_.freeze(); }
@@ -113,6 +119,7 @@ class Evidence {
   std::uint32_t edition_ = 0;
   SteadyClock clock_;
   SteadyTime listening_since_;
+  std::vector<ProcessId> borders_;
   std::vector<Thread> threads_;
   std::vector<LatestReport> testimony_;
   TakeReports takes_;

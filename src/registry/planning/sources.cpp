@@ -12,9 +12,7 @@ std::string absence(const Context& context, FlowId flow) {
   const Evidence& evidence = context.evidence;
   const ProcessId sender = context.plant.flows[flow].node;
   const bool gone = evidence.silent_for(sender, timing::kProcessAge);
-  const bool reported =
-      evidence.age(sender) <= timing::kEvidenceAge && evidence.of(sender).reports_absent(flow);
-  if (!gone && !reported) return {};
+  if (!gone && !evidence.is_absent(flow)) return {};
   return fmt::format("{} is absent{}", describe_flow(context.plant, flow), gone ? ": its node is stale" : "");
 }
 
