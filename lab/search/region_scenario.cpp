@@ -1,5 +1,7 @@
 #include "lab/search/region_scenario.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "lab/search/phrases.h"
 
 namespace fabric::lab {
@@ -27,6 +29,7 @@ each = ["region", "plane"]
 a = "{{region}}-{{plane}}-core"
 b = ["{{region}}-{{in1,in2,out}}", "{{region}}-reg{{1..3}}", "{{region}}-{{plane}}-edge{{1..2}}"]
 plane = "{{plane}}"
+# More links follow.
 )";
 
 constexpr std::string_view kDrawnLink = R"([[link]]
@@ -90,6 +93,18 @@ void fault_region(Pen& pen, std::string_view region, const std::string& when) {
   }
 }
 
+// Each region takes it up at another moment. It is over before the faults begin, which would refuse it.
+void add_second_line(Pen& pen, const Words& regions, const DrawnTie& tie, int delay_us) {
+  const std::string line =
+      boost::replace_all_copy(fmt::format(kDrawnLink, tie.a, 2, tie.b, 2, delay_us), "\n", "\\n");
+  for (const std::string_view region : regions) {
+    pen.begin("apply", at_ms(pen.roll(0, 400)));
+    pen.add(R"(id = "add", region = "{}", after = "follow.\n", insert = "{}")", region,
+            boost::replace_all_copy(line, "\"", "'"));
+    pen.end();
+  }
+}
+
 }  // namespace
 
 // Two regions, or three in a row or a ring. Each has its own traffic, of its own and its neighbours' sources.
@@ -113,8 +128,10 @@ Scenario make_region_scenario(std::uint64_t seed) {
       plant += fmt::format(kDrawnLink, tie.a, edge, tie.b, edge, pen.roll(farthest_us / 2, farthest_us));
     }
   }
+  const bool grows = ties.front().edge == 1 && pen.dice.chance(0.5);
+  if (grows) add_second_line(pen, regions, ties.front(), farthest_us);
   for (int faults = pen.roll(1, 4); faults > 0; --faults) {
-    const std::string when = pen.any_time();
+    const std::string when = moved(pen.any_time(), grows ? 600ms : 0ms);
     pen.dice.chance(0.4) ? fault_tie(pen, pen.dice.pick(ties), when)
                          : fault_region(pen, pen.dice.pick(regions), when);
     pen.end_after_a_while();

@@ -1,6 +1,7 @@
 """Three regions as real processes, under one `fabric up`."""
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -12,6 +13,21 @@ from browser import Browser
 from running_plant import FABRIC, RunningPlant, claim_ports, print_logs, wait_until
 
 COMPASS = Path(__file__).with_name("compass.toml")
+SOUTH = """
+[[registry]]
+name = "south-reg"
+region = "south"
+
+[[link]]
+a = "south-{red,blue}"
+b = "south-reg"
+
+[[link]]
+each = "plane"
+a = "south-{plane}"
+b = "east-{plane}"
+plane = "{plane}"
+"""
 
 
 class RunningRegions(RunningPlant):
@@ -133,6 +149,59 @@ class EndToEnd(unittest.TestCase):
         plays("east-mon1", "east-cam1")
         wait_until(lambda: "west-cam2" in plant.fabric("restore", backup, *east).stdout, "it has a preview")
         self.assertNotIn('"west-in", which is not heard', plant.fabric("restore", backup, *east).stdout)
+
+    def test_a_region_is_added_on_air(self) -> None:
+        plant = RunningRegions()
+        self.addCleanup(plant.stop)
+        plant.play()
+        edited = plant.dir / "compass.toml"
+        edited.write_text(COMPASS.read_text().replace("west,north}", "west,north,south}", 1) + SOUTH)
+        applied = plant.fabric("apply", str(edited))
+        self.assertEqual(applied.stdout.count("The plant runs edition 1"), 3, applied.stdout + applied.stderr)
+        self.assertIn('"south" is new', applied.stderr)
+        options = ["--region", "south", "--dir", str(plant.dir / "south"), "--base-port", str(plant.base_port)]
+        south = self.enterContext(subprocess.Popen([FABRIC, "up", str(edited), *options]))
+        self.addCleanup(south.terminate)
+        for destination, source in ("south-mon1", "east-cam2"), ("east-mon1", "south-cam3"):
+            wait_until(lambda: plant.fabric("take", destination, source).returncode == 0, "a take")
+            plant.wait_for(destination, video=source)
+
+        plant.up.terminate()
+        plant.up.wait()
+        plant.plant_file = edited
+        south.terminate()
+        south.wait()
+        plant.play()
+        plant.wait_for("east-mon1", video="south-cam3")
+
+    def test_a_plant_is_divided_by_its_backup(self) -> None:
+        work = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        text = re.sub(r'\[\[region]]\n(.+\n)+|^region = .*\n', "", COMPASS.read_text(), flags=re.M)
+        (work / "compass.toml").write_text(text.replace("west-reg{1..3}", "west-reg1"))
+        whole = RunningPlant(work / "compass.toml")
+        self.addCleanup(whole.stop)
+        whole.take("east-mon1", "west-cam2")
+        whole.take("west-mon2", "west-cam5")
+        wall = {"routes": [{"destination": "west-mon3", "source": "north-cam1"}]}
+        self.assertEqual(whole.call("PUT", "/api/v1/saved/wall", wall)[0], 201)
+        self.assertEqual(whole.fabric("lock", "west-mon2", "--reason", "on air").returncode, 0)
+        backup = str(work / "backup.json")
+        wait_until(lambda: whole.fabric("backup", backup).returncode == 0, "a backup is made")
+        whole.up.terminate()
+        whole.up.wait()
+
+        plant = RunningRegions()
+        self.addCleanup(plant.stop)
+        plant.play()
+        for region in "east", "west", "north":
+            restored = plant.fabric("restore", backup, "--confirm", "--dir", str(plant.dir / region))
+            print(restored.returncode, restored.stdout, restored.stderr)
+        plant.wait_for("east-mon1", video="west-cam2")
+        plant.wait_for("west-mon2", video="west-cam5")
+        west = ("--dir", str(plant.dir / "west"))
+        self.assertIn("on air", plant.fabric("take", "west-mon2", "west-cam1", *west).stdout)
+        wait_until(lambda: plant.fabric("fire", "wall", *west).returncode == 0, "it fires")
+        plant.wait_for("west-mon3", video="north-cam1")
 
     def expect_no_empty_start(self, plant: RunningRegions) -> None:
         def refusal(file: Path, folder: Path, *more: str) -> str:

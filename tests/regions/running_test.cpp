@@ -331,7 +331,7 @@ TEST_F(Running, WhyBlamesTheTieLinesAndNotAnotherRegionsNode) {
   EXPECT_THAT(why, testing::Not(HasSubstr("does not report")));
 }
 
-TEST_F(Running, WhyDoesNotVouchForAnotherRegionsSource) {
+TEST_F(Running, WhyNamesAnotherRegionsDeadNode) {
   play();
   ASSERT_EQ(take("east-reg1", "east-mon1", "west-cam1").status, 201);
   run(1s);
@@ -339,7 +339,111 @@ TEST_F(Running, WhyDoesNotVouchForAnotherRegionsSource) {
   world->kill(id, false);
   run(3s);
   EXPECT_THAT(ask("east-reg1", {"GET", "/api/v1/destinations/east-mon1/why"}).text("/findings/0/cause"),
-              HasSubstr(R"(never sent: this region cannot see into "west")"));
+              HasSubstr(R"("west-in" has stopped)"));
+}
+
+TEST_F(Running, ATakeOfAnotherRegionsDeadSourceIsRefusedUntilItIsBack) {
+  play();
+  const auto [world, id] = find("west-in");
+  world->kill(id, false);
+  run(500ms);
+  EXPECT_THAT(serialize(take("east-reg1", "east-mon1", "west-cam1").body),
+              HasSubstr(R"(is down or cut off, in the region \"west)"));
+  world->start(id);
+  run(4s);
+  const FlowId picture = picture_of(plants_[1], "west-cam2");
+  world->inject(
+      {.kind = FaultKind::essence_loss, .start = world->now(), .end = world->now() + 3s, .flows = {picture}});
+  run(1s);
+  EXPECT_THAT(serialize(take("east-reg1", "east-mon2", "west-cam2").body), HasSubstr("is absent"));
+  EXPECT_EQ(take("east-reg1", "east-mon1", "west-cam1").status, 201);
+  run(2500ms);
+  EXPECT_EQ(take("east-reg1", "east-mon2", "west-cam2").status, 201);
+  run(2s);
+  expect_playing("east-reg1", "east-mon2", "west-cam2");
+}
+
+// The first line stays up, but its far end has lost the source.
+TEST_F(Running, AFlowMovesToASecondTieLine) {
+  play({{"[[source]]", R"([[router]]
+name = "west-{inner,spare}"
+region = "west"
+[[link]]
+a = "west-inner"
+b = "west-{in,spare}"
+plane = "red"
+[[link]]
+a = "west-spare"
+b = "east-red"
+plane = "red"
+delay = "20ms"
+[[source]])"}});
+  ASSERT_EQ(take("east-reg1", "east-mon1", "west-cam1").status, 201);
+  run(1s);
+  worlds_[1].inject({.kind = FaultKind::link_cut,
+                     .start = worlds_[1].now(),
+                     .end = TrueTime::max(),
+                     .targets = {find("west-in").second},
+                     .peers = {find("west-red").second}});
+  run(5s);
+  expect_playing("east-reg1", "east-mon1", "west-cam1");
+}
+
+// It also puts a camera first in every region, so that no id is any longer a place in the file.
+TEST_F(Running, AddingARegionChangesNothingOnAir) {
+  play();
+  ASSERT_EQ(take("east-reg1", "east-mon1", "west-cam2").status, 201);
+  ASSERT_EQ(take("west-reg1", "west-mon1", "east-cam3").status, 201);
+  run(2s);
+  const auto frames_lost = [&] {
+    std::uint64_t lost = 0;
+    for (const char* node : {"east-out", "west-out", "north-out"}) {
+      stations_.at(node).first->count([&](std::string_view name, std::uint64_t count) {
+        lost += name == "frames_marked" || name == "frames_lost" ? count : 0;
+      });
+    }
+    return lost;
+  };
+  const std::uint64_t before = frames_lost();
+  ASSERT_GT(before, 0U);  // the black that they started with
+  const Edits edits{{"{east,west,north}", "{east,west,north,south}"},
+                    {"[[router]]", "[[registry]]\nname = \"south-reg\"\nregion = \"south\"\n[[router]]"},
+                    {"[[source]]", R"([[link]]
+a = "south-{red,blue}"
+b = "south-reg"
+[[link]]
+each = "plane"
+a = "south-{plane}"
+b = "{east,west}-{plane}"
+plane = "{plane}"
+delay = "10ms"
+[[source]]
+each = "region"
+name = "{region}-cam0"
+node = "{region}-in"
+[[source]])"}};
+  const std::string body = serialize(json::object{{"id", "south"}, {"toml", compass_text(edits)}});
+  for (const char* region : {"west", "north", "east"}) {
+    const Answer applied = ask("east-reg1", in(region, {"POST", "/api/v1/admin/plant", body}));
+    ASSERT_EQ(applied.status, 201) << applied.body;
+    run(2s);
+  }
+  Simulation& south =
+      worlds_.emplace_back(plants_.emplace_back(compass("south", edits)), 1, worlds_[0].now(), start_role);
+  federation_.add(south);
+  start(3);
+  run(8s);
+  for (const auto& [destination, source] : Edits{{"south-mon1", "west-cam0"},
+                                                 {"south-mon2", "east-cam6"},
+                                                 {"east-mon2", "south-cam4"},
+                                                 {"west-mon2", "east-cam0"}}) {
+    const Answer taken = take("east-reg1", destination, source);
+    ASSERT_EQ(taken.status, 201) << taken.body;
+    run(1s);
+    expect_playing("north-reg", destination, source);
+  }
+  expect_playing("east-reg1", "east-mon1", "west-cam2");
+  EXPECT_EQ(frames_lost(), before);
 }
 
 TEST_F(Running, OneIdInTwoRegionsIsCancelledInBoth) {

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "host/runtime/layout.h"
@@ -145,6 +146,51 @@ TEST(View, MistakesAreNamed) {
         runtime::PortLayout(compass("east", {{"ports = 40", "ports = 20"}}), 7000);
       },
       ThrowsMessage<std::invalid_argument>(HasSubstr("needs `ports = 21`")));
+}
+
+std::shared_ptr<Plant> edited(const Plant& running, const Edits& edits, const AskedOffsets& asked = {}) {
+  return next_edition(running, 0, {"compass.toml", compass_text(edits)}, {}, asked);
+}
+
+TEST(Change, KeepsIdsKeysAndPortsWhileImportsComeAndGo) {
+  const Plant first = compass("east");
+  const auto without = edited(
+      first, {east_has("imports = false"), {"{region}-{in,out}\"\nregion", "{region}-{x,in,out}\"\nregion"}});
+  const auto again = read_record(edited(*without, {})->edition.record, 1);
+  EXPECT_THAT(needs_restart(first, *without), testing::IsEmpty());
+  EXPECT_THAT(needs_restart(*without, *again), testing::IsEmpty());
+  EXPECT_EQ(keys_of(again->region->tied[0].imports), keys_of(first.region->tied[0].imports));
+  EXPECT_EQ(again->region->tied[0].imports[0].id, picture_of(*again, "west-cam1"));
+  EXPECT_GE(picture_of(*again, "west-cam1"), first.flows.size());
+  for (const char* name : {"east-reg3", "east-blue", "east-out", "west-red"}) {
+    const ProcessId id = first.process_ids.at(name);
+    EXPECT_EQ(again->process_ids.at(name), id);
+    EXPECT_EQ(runtime::PortLayout(*again, 7000).http_port(id),
+              runtime::PortLayout(first, 7000).http_port(id));
+  }
+}
+
+TEST(Change, WhatOtherRegionsCouldNotFollowNeedsARestart) {
+  const auto causes = [](const std::string& region, const Edits& edits) {
+    const Plant running = compass(region);
+    return fmt::to_string(fmt::join(needs_restart(running, *edited(running, edits)), "; "));
+  };
+  const Edits router_first{{"[[router]]", "[[router]]\nname = \"west-x\"\nregion = \"west\"\n[[router]]"}};
+  EXPECT_THAT(causes("west", router_first), HasSubstr(R"(would not find "west-red")"));
+  EXPECT_THAT(causes("east", router_first), HasSubstr(R"(port of "west-red" differs)"));
+  EXPECT_THAT(causes("east", {{"ports = 40", "ports = 50"}}),
+              HasSubstr(R"(ports of the region "west" move)"));
+  EXPECT_THAT(causes("east", {{"east,west,north", "east,north,west"}}), HasSubstr("has the place of"));
+  EXPECT_THAT(causes("east", {{"4Mbit/s", "3Mbit/s"}}), HasSubstr("the tie line from"));
+  const Plant east = compass("east");
+  EXPECT_NO_THROW(edited(east, {}, {{0, 160ms}}));
+  EXPECT_THAT([&] { edited(east, {}, {{0, 240ms}}); }, ThrowsMessage<PlantError>(HasSubstr("up to 200 ms")));
+}
+
+TEST(View, ARegionMayStateWhereItsPortsAre) {
+  const Plant west = compass("west", {east_has("port_offset = 1000")});
+  EXPECT_EQ(runtime::PortLayout(west, 7000).http_port(west.process_ids.at("east-red")), 8009);
+  EXPECT_EQ(runtime::PortLayout(west, 7000).http_port(0), 8040);
 }
 
 }  // namespace
