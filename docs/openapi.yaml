@@ -401,6 +401,44 @@ paths:
       parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FireRequest"}}}}
       responses: *change
+  /api/v1/bookings:
+    get:
+      operationId: listBookings
+      summary: The bookings, in the order of their starts
+      parameters:
+        - {name: since, in: query, description: Only those that end after this time, schema: {$ref: "#/components/schemas/Date"}}
+        - {name: until, in: query, description: Only those that start before it, schema: {$ref: "#/components/schemas/Date"}}
+        - {name: trouble, in: query, description: Only those in trouble that have yet to end, schema: {type: boolean}}
+      responses:
+        "200":
+          description: As this replica has them
+          headers: *read
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Booking"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/bookings/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getBooking
+      summary: A booking, and what became of each route
+      responses:
+        "200":
+          description: As this replica has it
+          headers: *read
+          content: {application/json: {schema: {$ref: "#/components/schemas/Booking"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: book
+      summary: Make a booking, or change one. If it is accepted, any `reason` is a warning
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}, {$ref: "#/components/parameters/sent"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BookRequest"}}}}
+      responses: *change
+    delete:
+      operationId: unbook
+      summary: Cancel a booking, or end it now
+      parameters:
+        - {name: id, in: query, description: As a salvo's, schema: {type: string}}
+        - {name: override, in: query, description: Even if it is another's, schema: {type: boolean}}
+      responses: *change
   /api/v1/me:
     get:
       operationId: whoAmI
@@ -870,6 +908,8 @@ components:
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
         users: {type: array, items: {$ref: "#/components/schemas/User"}}
+        hosts: {type: string, description: "Which venues may dial in, in Base64. It holds no secret"}
+        bookings: {type: array, items: {type: object}, description: The terms of those that are still to end}
         panel_numbers:
           type: object
           description: Names, in the order of their numbers
@@ -999,7 +1039,7 @@ components:
                   entry_ms: {type: [number, "null"]}
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
-        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge, enrol, revoke]}
+        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge, enrol, revoke, book, unbook]}
         subject: {type: string, description: "A saved salvo's name, or the id undone"}
         refusal: {enum: [invalid, id_reused, too_late, unavailable]}
         reason: {type: string}
@@ -1087,6 +1127,58 @@ components:
         description: {type: string, maxLength: 256}
         require: {enum: [all, any], default: all}
         revision: {type: integer, description: "Refused unless it is still at this one; 0 if it must be new"}
+    Date:
+      type: string
+      description: A date and time by the plant's clock, or in ISO 8601 with an offset, or SECONDS:NANOSECONDS
+      examples: ["2027-03-01 19:45"]
+    BookRequest:
+      type: object
+      additionalProperties: false
+      description: A new one needs routes and an end, and starts now by default. In a change, what is left out stays
+      properties:
+        id: *id
+        routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
+        start: {$ref: "#/components/schemas/Date"}
+        end: {$ref: "#/components/schemas/Date"}
+        then: {type: [string, "null"], description: "The source that follows it, or null to disconnect"}
+        description: {type: string, maxLength: 256}
+        new: {type: boolean, description: Refused if a booking of that name has yet to end}
+        override: {type: boolean, description: Even if it is another's}
+        dry_run: {type: boolean}
+    Booking:
+      type: object
+      required: [name, owner, status, start, end, local_start, local_end, description, then, routes]
+      properties:
+        name: {type: string}
+        owner: {type: string}
+        status: {enum: [booked, starting, started, ending, ended, missed, cancelled]}
+        trouble: {type: string, description: "What has gone wrong, or will unless something changes"}
+        start: {type: string, description: "SECONDS:NANOSECONDS"}
+        end: {type: string}
+        cancelled: {type: string}
+        local_start: {type: string, description: "In ISO 8601, by the plant's clock"}
+        local_end: {type: string}
+        local_cancelled: {type: string}
+        cancelled_by: {type: string}
+        description: {type: string}
+        then: {type: [string, "null"]}
+        routes:
+          type: array
+          items:
+            type: object
+            required: [destination, levels, start, end]
+            properties:
+              destination: {type: string}
+              levels: {type: object, additionalProperties: {type: [string, "null"]}}
+              start: &step
+                type: object
+                required: [state]
+                properties:
+                  state: {enum: [waiting, sent, cut, left]}
+                  time: {type: string, description: Of the cut}
+                  salvo: {type: string}
+                  reason: {type: string, description: "Why it waits, was left, or cut late"}
+              end: *step
     FireRequest:
       type: object
       additionalProperties: false
@@ -1160,7 +1252,8 @@ components:
         link_offset_reason: {$ref: "#/components/schemas/Destination/properties/link_offset_reason"}
         destination: {type: string}
         time: {$ref: "#/components/schemas/Time"}
-        status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified, unknown]}
+        status: {enum: [live, pending, degraded, failed, fallback, marked, stale, idle, unverified, unknown]}
+        content_alarm: {$ref: "#/components/schemas/Source/properties/content_alarm"}
         summary: {type: string}
         findings:
           type: array
@@ -1208,7 +1301,7 @@ components:
         result:
           anyOf:
             - *result
-            - {enum: [started, removed, marked, skipped, clear, unheard, heard, horizon, missing, more]}
+            - {enum: [started, removed, marked, skipped, fallback, clear, unheard, heard, horizon, missing, more]}
         since: {$ref: "#/components/schemas/Time"}
         reason: {type: string}
     Plant:
@@ -1254,7 +1347,7 @@ components:
         put_back:
           $ref: "#/components/schemas/Levels"
           description: Of a third-party receiver, the route that gives it what it has now, if there is one
-        status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified]}
+        status: {enum: [live, pending, degraded, failed, fallback, marked, stale, idle, unverified]}
         alignment: {enum: [none, proven, assumed, bounded, unaligned]}
         within_us: {type: integer, description: The most by which its levels can be apart if they are bounded}
         protection: {enum: [none, single, both]}
@@ -1283,6 +1376,9 @@ components:
             blue: {type: integer}
         lost_frames: {type: integer, description: "In the last 10 s, while it keeps losing them"}
         alarm: {type: string}
+        fallback: {type: string, description: "The one that plays, whose sources are then in `active`"}
+        fallbacks: {type: array, items: {type: string}, description: The best first}
+        content_alarm: {$ref: "#/components/schemas/Source/properties/content_alarm"}
         number: {$ref: "#/components/schemas/Source/properties/number"}
         overbooked: {type: string, description: "A link of its route that is asked for more than its capacity"}
         lock: {$ref: "#/components/schemas/Lock"}
@@ -1298,6 +1394,11 @@ components:
         site: {type: string}
         levels: {type: array, items: {type: string}}
         status: {enum: [present, absent, unknown]}
+        content_alarm: {type: string, description: "Silence, black or a frozen picture, with the source's name"}
+        peaks_dbfs:
+          type: object
+          description: By level, each channel's peak in the last quarter second. Events leave it out
+          additionalProperties: {type: array, items: {type: integer, minimum: -96, maximum: 0}}
         reason: {type: string, description: Only while its region cannot be reached}
         number: {type: integer, description: "By which panels know it, from 1. Only in a plant with panels or tally"}
         tally: {enum: [red, green, amber], description: "From the mixer, while a lamp is lit. Amber is red and green together"}
@@ -1321,7 +1422,7 @@ components:
               hub: {type: string}
               dial: {type: string}
               plane: {enum: [red, blue, both]}
-              status: {enum: [up, down, unknown]}
+              status: {enum: [up, narrow, down, unknown]}
               from: {type: string, description: The address and port that the hub last heard it from}
               hub_told: {type: boolean, description: The hub has the latest invitation or revocation}
     Process:

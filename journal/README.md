@@ -18,6 +18,7 @@ Each page records a design decision: the problem, the options with their figures
 - [What a calm match day costs against 0.6.0](calm-cost.md)
 - [Compressed pictures as opaque frames](compressed-pictures.md)
 - [Gateways](gateways.md)
+- [Fallbacks, and alarms for content](fallback.md)
 - [Running the remote match](remote-match.md)
 - [A process keeps its ports](kept-ports.md)
 - [Channel maps](channel-maps.md)
@@ -115,6 +116,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Changing credentials on air](credentials.md)
 - [Encrypted links, and venues that dial in](venues.md)
 - [People have names and limits](named-users.md)
+- [Bookings](bookings.md)
 - [The console](console.md)
 - [The console airs only what was chosen](console-slips.md)
 - [What Enter means in a search](console-search.md)

@@ -102,7 +102,8 @@ Exit explain_salvo(const ClientOptions& client, const std::string& id) {
 struct Why {
   void declare(CLI::App& app) {
     auto* output = app.add_option("destination", destination, "The output to explain");
-    auto* past = app.add_option("--at", at, "In the past: a time of the plant's day, or how long ago");
+    auto* past =
+        app.add_option("--at", at, "In the past: a time of the plant's day, with any date, or how long ago");
     past->type_name("TIME");
     app.add_option("--salvo", salvo, "Show where this salvo's time went instead")
         ->type_name("ID")
@@ -119,7 +120,8 @@ struct Why {
         replicas.read("/api/v1/destinations/" + percent_encoded(destination) + "/why" + query).body;
     client.json ? print_json(why) : print_explanation(why);
     if (why.at("status") == "unknown") return Exit::unknown;
-    return why.at("status") == "live" ? Exit::ok : Exit::unhealthy;
+    return why.at("status") == "live" && !why.as_object().contains("content_alarm") ? Exit::ok
+                                                                                    : Exit::unhealthy;
   }
 
   std::string destination;
