@@ -96,7 +96,9 @@ int publish(const boost::json::object& report, const std::string& file) {
 int drill_command(DrillArguments& arguments) {
   const Drill drill = chosen_drill(arguments);
   std::vector<Plant> parts;
-  for_each_region(drill.plant_file, drill.seed, [&](Plant part) { parts.push_back(std::move(part)); });
+  for_each_region(drill.plant_file, drill.seed, [&](Plant part) {
+    if (parts.size() < drill.regions_played) parts.push_back(std::move(part));
+  });
   if (!arguments.report.empty()) write_file(arguments.report, "");  // fail now, not after a long run
   arguments.real.plant_file = fs::absolute(drill.plant_file);
   arguments.real.fabric = program_folder() / "fabric";

@@ -115,6 +115,7 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   drill.cpus = fields.number("cpus", kFewestCpus, kMostCpus);
   drill.control_only = fields.flag("control_only");
   drill.own_sources = fields.flag("own_sources");
+  take(drill.regions_played, fields.integer("regions_played", 1, kMaxRegions));
   drill.keeps_editions = fields.flag("keeps_editions");
   drill.heals = fields.flag("heals");
   drill.kernel_forwarding = fields.flag("kernel_forwarding");

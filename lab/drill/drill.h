@@ -7,6 +7,7 @@
 
 #include "lab/judge/evidence.h"
 #include "lab/workload/workload.h"
+#include "plant/region.h"
 
 namespace fabric::lab {
 
@@ -50,8 +51,9 @@ struct Drill {
 
   std::optional<double> cpus;  // all that the plant has, and a real plant's judge too
 
-  bool control_only = false;  // the plant carries less media than the one that it stands for
-  bool own_sources = false;   // in a plant with regions: the traffic takes no other region's
+  bool control_only = false;                 // the plant carries less media than the one that it stands for
+  bool own_sources = false;                  // in a plant with regions: the traffic takes no other region's
+  std::size_t regions_played = kMaxRegions;  // the first so many; the rest are only in the plant file
   bool keeps_editions = false;
   bool kernel_forwarding = false;
   bool heals = false;         // simulated: every fault ends, and the plant must then come back to what it was

@@ -31,8 +31,9 @@ void note(std::map<std::uint32_t, Stay>& stays, const Table& before, const Table
 Editions::Editions(const Plant& first, const Drill& drill) : first_(first), whole_(first), lasting_(first) {
   for (const EventLine& line : drill.events) placed(line.where, [&] { read(drill, line.json); });
   if (!steps_.empty()) gather();
-  for (FlowId id = 0; drill.own_sources && id < first.flows.size(); ++id) {
-    if (first.processes[first.flows[id].node].remote)
+  for (FlowId id = 0; first.region && id < first.flows.size(); ++id) {
+    const Process& node = first.processes[first.flows[id].node];
+    if (node.remote && (drill.own_sources || node.region >= drill.regions_played))
       lasting_.flows.edit()[id].input.emplace();  // as in gather
   }
   whole_ = as_built(std::move(whole_));

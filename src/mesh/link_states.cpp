@@ -301,7 +301,7 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
                    state.measured_ports(),
                    {state.figures().begin(), state.figures().end()},
                    {state.captures_late_us() * 1us, state.outputs_early_us() * 1us},
-state.narrow(),
+                   state.narrow(),
                    {state.far_down().begin(), state.far_down().end()}};
   if (state.origin() >= kMaxProcesses || !is_credible(news)) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
@@ -321,7 +321,9 @@ void LinkStates::adopt(ProcessId origin, const State& state, PortMask tell) {
     map_untold_ = true;
     if (origin < plant_->processes.size()) tell_paths_of_measurements(origin);
   }
-  if (old.down == state.down && old.drained == state.drained && old.narrow == state.narrow && old.far_down == state.far_down) return;
+  if (old.down == state.down && old.drained == state.drained && old.narrow == state.narrow &&
+      old.far_down == state.far_down)
+    return;
   map_untold_ = true;
   if (origin >= plant_->processes.size()) return;
   paths_.set_drained(origin, state.drained);
@@ -385,9 +387,8 @@ void LinkStates::set_far_down(std::span<const LinkId> links) {
 
 void LinkStates::set_measurements(const LinkMeter& meter) {
   const State& old = states_[self_];
-  State own{old.version, old.down, old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean),
-old.narrow,
-            old.far_down};
+  State own{old.version, old.down,    old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean),
+            old.narrow,  old.far_down};
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const WayFigures way = meter.way_in(port).value_or(way_of(old, port));
     if (way == WayFigures{}) continue;

@@ -85,7 +85,7 @@ class Trunks {
   void send(PortId port, Lane lane, wire::TrunkMessage& message);
   void send_full_size(PortId port);  // as large as any of media
   void send_spans(PortId port);      // after each hello
-  void send_manifest(PortId port);  // of a tie line: what is due of it
+  void send_manifest(PortId port);   // of a tie line: what is due of it
 
   void flush_live(PortId port, wire::Cue cue);  // which is sent even if nothing else is
   void flush_live();                            // with no cue

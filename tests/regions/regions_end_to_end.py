@@ -200,7 +200,7 @@ class EndToEnd(unittest.TestCase):
         plant.play()
         for region in "east", "west", "north":
             restored = plant.fabric("restore", backup, "--confirm", "--dir", str(plant.dir / region))
-            print(restored.returncode, restored.stdout, restored.stderr)
+            self.assertEqual(restored.returncode, 0, restored.stdout + restored.stderr)
         plant.wait_for("east-mon1", video="west-cam2")
         plant.wait_for("west-mon2", video="west-cam5")
         west = ("--dir", str(plant.dir / "west"))
@@ -214,7 +214,7 @@ class EndToEnd(unittest.TestCase):
             return plant.fabric("up", str(file), *options, *more).stderr
 
         self.assertIn("Give that as --dir", refusal(COMPASS, plant.dir, "--region", "east"))
-        self.assertIn("cannot yet be divided", refusal(COMPASS, plant.dir / "east"))
+        self.assertIn("To divide them among regions", refusal(COMPASS, plant.dir / "east"))
         renamed = plant.dir / "renamed.toml"
         renamed.write_text(COMPASS.read_text().replace("north", "south"))
         self.assertIn(f"Rename it to {plant.dir / 'south'}", refusal(renamed, plant.dir))

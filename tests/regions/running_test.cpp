@@ -215,8 +215,11 @@ TEST_F(Running, ATakeOfAnotherRegionsDeadSourceIsRefusedUntilItIsBack) {
   world->start(id);
   run(4s);
   const FlowId picture = picture_of(plants_[1], "west-cam2");
-  world->inject(
-      {.kind = FaultKind::essence_loss, .start = world->now(), .end = world->now() + 3s, .flows = {picture}});
+  world->inject({.kind = FaultKind::essence_loss,
+                 .start = world->now(),
+                 .end = world->now() + 3s,
+                 .targets = {id},
+                 .flows = {picture}});
   run(1s);
   EXPECT_THAT(serialize(take("east-reg1", "east-mon2", "west-cam2").body), HasSubstr("is absent"));
   EXPECT_EQ(take("east-reg1", "east-mon1", "west-cam1").status, 201);

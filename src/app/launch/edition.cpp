@@ -282,8 +282,8 @@ void check_no_folder_is_left(const fs::path& dir, const fs::path& home, const Pl
   const std::string& region = plant.region->name();
   if (dir != home && holds_log(dir)) {
     throw PlantError(fmt::format(
-        R"(the region "{}" would start empty, while {} holds routes. They cannot yet be divided among )"
-        "regions: export them, and give another --dir",
+        R"(the region "{}" would start empty, while {} holds routes. To divide them among regions, make a )"
+        "backup, give another --dir, and restore that in each region",
         region, runtime::data_path(dir, "").string()));
   }
   for (const auto& entry : fs::directory_iterator(dir, no_folder)) {

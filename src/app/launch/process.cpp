@@ -62,6 +62,9 @@ ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
   if (found == plant.process_ids.end()) {
     throw std::invalid_argument(unknown_name("process", options.name, plant.process_ids));
   }
+  if (plant.processes[found->second].remote)
+    throw std::invalid_argument(
+        fmt::format("{} is in the region {}", options.name, region_of(plant, found->second)));
   const Role role = plant.processes[found->second].role;
   if (role != options.role)
     throw std::invalid_argument(fmt::format("{} is a {}", options.name, name_of(role)));
@@ -269,7 +272,8 @@ bool run_until_stopped(ProcessOptions options, Origin& origin, const RunLoop& in
                            node_file(options.plant.dir, "aired", options.name).text.value_or(""), loop),
        .add_routes = hosts.add_routes,
        .hosts = hosts.kept,
-       .other_regions = region_transport([&] { return running->editions->latest(); }, options.plant.base_port, credentials, worker.context())});
+       .other_regions = region_transport([&] { return running->editions->latest(); }, options.plant.base_port,
+                                         credentials, worker.context())});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
     node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));

@@ -391,7 +391,7 @@ class Supervisor {
           listing_.end());
     }
     for (const ProcessId id : processes.added) {
-      if (!host_.empty() && plant_->processes[id].host != host_) continue;
+      if (plant_->processes[id].remote || (!host_.empty() && plant_->processes[id].host != host_)) continue;
       children_.dismiss(plant_->processes[id].name, timing::kTimeToLeave);
       to_start_.push_back(id);
     }
