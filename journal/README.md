@@ -159,7 +159,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Going wide](wide.md)
 - [Beside the peers](peers.md), with [`bare-router`](../experiments/bare-router), [`receive-calls`](../experiments/receive-calls), [`send-calls`](../experiments/send-calls)
 - [Ten Larkspurs, and separate machines](scale.md), with [`mended-paths`](../experiments/mended-paths)
-- [Regions](regions.md), [salvos across them](salvos-across-regions.md), and [what is left of them](regions-remaining.md)
+- [Regions](regions.md), [salvos across them](salvos-across-regions.md), [manifests on tie lines](tie-manifests.md), and [what is left of them](regions-remaining.md)
 - [Scale, as measured on 0.3.0](scale-0.3.md)
 - [The first run of slots and testimony on real machines](across-machines.md)
 - [A surge at ten Larkspurs](surge.md), with [`denser-trees`](../experiments/denser-trees)

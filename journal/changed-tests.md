@@ -1218,3 +1218,5 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `models/regions.pml` | Rewritten for the protocol that was built. `VOTE_FIRST` and `OLD_VOTES` are gone with their rules: the answer now waits for every part to be logged (`ACK_FIRST`), and a part whose hold has ended is planned afresh. Three rules are new. |
 | `Running.WhatIsNotBuiltIsRefused`, `WhatIsAnotherRegionsIsNotCalledUnknown`, `regions.EndToEnd` | They demanded refusals of what is now built: a salvo across regions, and locks, saves, delays and history of another region. `Across.*` demands the results. The refusals are still demanded of a request that names the wrong region. |
 | The judge's `Salvo::is_part` | A region's judge neither times a part of a salvo across regions nor asks for the cause of its refusal. `across_check.cpp` does both, across the regions. No salvo that it judged before is affected. |
+| `TieLine.EndsWhoseFilesDifferDoNotTalk`, `View.AFileThatDiffersInWhatCrossesHasAnotherDigest` | The digest is gone: ends whose files differ now share what both describe alike. Their successors demand that a flow whose packing differs, or that one end lacks, does not cross, and that a reordered one crosses as itself. |
+| `Running.WhyDoesNotVouchForAnotherRegionsSource`, `View.CannotYetBeChangedOnAir`, one phrase of `regions.EndToEnd` | They demanded words for what was not built. The first now demands that `why` names the dead node, and `Change.*` and `AddingARegionChangesNothingOnAir` replace the second. `process_number()` had no user left, and its line in `TwoRegionsAgreeOnAllThatTheyShare` went with it. |

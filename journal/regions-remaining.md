@@ -49,19 +49,21 @@ The three lists share few files. Each is in order of importance.
 
 ### B. Real machines, and changing a plant
 
-1. [Credentials](regions.md#credentials) are built. A region that was cut off, or is new, does not catch up on users by itself, and a venue that dials into a region has not been tried.
-2. `fabric apply`, which would also free link-offset changes and `"auto"`. `Numberer` must number remote rows and imports, so a region's own are no longer first: `TiedRegion::first_import`, `Region::lent`, `id_at_home`, `Ranking::number_of`, `TieLines` and `LinkStates::remote_count_` assume that they are.
-   Tie digests must accept a neighbour's previous list while it catches up. Make the edition's digest that of the view, so that adding a region touches only its neighbours.
-3. Divide an existing plant, keeping its routes, locks, saved salvos and as-run log. `files_in_base64` cannot read a file with regions, so `unpack` leaves black frames encoded.
-4. Let a region state its first port. Its block follows those before it in the file, and a border router's port follows its place in its region, so an insertion moves them. Two tie lines between the same two routers are refused.
-5. `up` gives a region no CPU placement, and `fabric restart` needs `DIR/REGION`.
+[Credentials](regions.md#credentials), [changes on air](tie-manifests.md#changes-on-air) and `port_offset` are built.
+
+1. Dividing a plant leaves its as-run log and history in the old folder, and drops a saved salvo that spans regions. Each restore lists every other region's destination as unknown, with a useless guess.
+2. A region that was cut off, or is new, does not catch up on users by itself. A venue that dials into a region has not been tried.
+3. Two tie lines between the same two routers are refused, and so a line cannot be altered on air. A second link's ports are known only in its own region.
+4. `"auto"` link offsets, and longer ones set on air, need the importer's backlog to reach the exporter. The manifest could carry it.
+5. `up` does not start a region that `apply` has added, and gives a region no CPU placement. `fabric restart` needs `DIR/REGION`.
 
 ### C. What crosses a tie line, and size
 
-1. Translate the remote rows' link state and absent flows at the border, with a digest and briefing of their own. Today a take of a dead source is accepted and then fails, and a flow does not move to a second tie line.
-   The same channel should say which exports are joined, so that drains can be judged (`serves_other_regions`) and `Region::lent` can follow use.
-2. Translate testimony likewise, delete the void gate in `Clock::gate_in` and `are_confirmable`, and end [the mute on rejoining](bugs/two-clocks-and-regions.md).
-3. Draw regions, and partitions between them, in the seeded search, by `run_regions_drill`. It has never run on them.
+[Links and flows that are out](tie-manifests.md#news) now cross, and the search draws regions from seed 9,000,000,000,000.
+
+1. The manifest should also say which exports are joined, so that drains can be judged (`serves_other_regions`) and `Region::lent` can follow use. Far links' measured lengths do not cross either.
+2. Translate testimony, delete the void gate in `Clock::gate_in` and `are_confirmable`, and end [the mute on rejoining](bugs/two-clocks-and-regions.md).
+3. The search's regions have no breakaways, clock faults or disk faults.
 4. Transit through a third region, which needs a share of that one's links and tie lines. Without it, any-to-any needs a full mesh, and imports are static.
 5. Start CPU is 2 to 4 times one Larkspur's, against a target of 2. Let `up` write each region a digest of its neighbours, or skip far entries in `Division`. Measure control traffic.
    Simulate `plants/ten-regions.toml` thinned, with stand-ins for a hundred: it has only been checked, and started one process at a time.

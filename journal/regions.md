@@ -21,11 +21,11 @@ Only the last was built. The figures for the others are counts.
 ## The design
 
 **The view** (`plant/region.h`). `Division` sorts the file's entries by region without reading them. The region's own are read by today's readers, and get today's dense ids. Then, for each region that it has tie lines to,
-`read_ties` reads that one's topology and sources, and appends the imported sources with the processes on their shortest ways to the tie lines. Those are `remote` rows: real names, links and delays, so admission,
+`read_ties` reads that one's topology and sources, and appends the imported sources with their nodes and that region's routers. Those are `remote` rows: real names, links and delays, so admission,
 transit, hurries and slots work unchanged. `present()` skips them, which keeps them out of every list, quorum and wait. One stand-in router for each region would have been smaller, but loses each source's own transit and clock.
 
 **Tie lines** (`mesh/tie_lines.h`). Each end sends by its own ids, and the receiver translates: media labels in place, and the streams in control messages. A numbering for the tie line itself would have meant copying each big picture that fans
-out to one. Each control message carries a digest of what may cross, in place of the edition, so two regions talk whenever they agree on that much. Link state, strain and testimony stop at the border.
+out to one. The ends learn each other's ids from [manifests](tie-manifests.md). Strain and testimony stop at the border.
 Each end judges the line by its own hellos.
 
 **Capacity.** No flow passes through a third region, or leaves one and returns. So each direction of a tie line has one user, the region that it leads to, whose admission books it like any link. No lease is needed.

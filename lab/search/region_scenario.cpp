@@ -46,7 +46,7 @@ seed = {1}
 seconds = {2}
 linearizable = true
 traffic = {{ changes_per_s = 4, salvo_routes = 2, salvo_interval_s = 2, small_salvo_routes = 2, breakaway_share = 0 }}
-event = [
+{4}event = [
 {3}]
 )";
 
@@ -136,10 +136,12 @@ Scenario make_region_scenario(std::uint64_t seed) {
                          : fault_region(pen, pen.dice.pick(regions), when);
     pen.end_after_a_while();
   }
+  const std::string_view across =
+      pen.one_of({"", "across = { salvos_per_s = 1, routes = 1, cancel_share = 0.2 }\n"});
   const std::string name = fmt::format("seed-{}", seed);
   return {name,
           plant,
-          fmt::format(kRegionsDrill, name, seed, pen.length() / 1s + 2, pen.events),
+          fmt::format(kRegionsDrill, name, seed, pen.length() / 1s + 2, pen.events, across),
           {regions.begin(), regions.end()}};
 }
 

@@ -204,16 +204,18 @@ std::vector<std::uint8_t> plant_file::Attachments::read_binary(const std::string
 std::set<std::string> files_in_base64(const PlantText& text) {
   std::set<std::string> names;
   const toml::table table = parse_toml(text.toml, text.file_name);
-  if (!table.contains("region")) parse(text, std::nullopt, 0, {}, &names);
-  // A backup has only the files that its own region reads.
-  for (const RegionAddress& region : table.contains("region")
-                                         ? plant_file::Division(plant_file::Fields(table)).addresses()
-                                         : std::vector<RegionAddress>())
+  if (!table.contains("region")) {
+    parse(text, std::nullopt, 0, {}, &names);
+    return names;
+  }
+  const plant_file::Division division{plant_file::Fields(table)};
+  for (const RegionAddress& region : division.addresses()) {
     try {
       parse({text.file_name, text.toml, text.files, region.name}, std::nullopt, 0, {}, &names);
     } catch (const PlantError&) {
-      continue;
+      continue;  // a backup has only the files that its own region reads
     }
+  }
   return names;
 }
 

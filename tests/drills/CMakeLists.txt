@@ -58,6 +58,7 @@ add_test(NAME drills.search-weather COMMAND fabric-lab search --first 2010000000
 add_test(NAME drills.search-offsets COMMAND fabric-lab search --first 2020000000000 --seeds 30 --jobs 1 --theme offset-changes)
 add_test(NAME drills.search-locked-recovery COMMAND fabric-lab search --first 2030000000000 --seeds 8 --jobs 1 --theme locked-recovery)
 add_test(NAME drills.search-features-in-recovery COMMAND fabric-lab search --first 2040000000000 --seeds 16 --jobs 1 --theme recovery)
+add_test(NAME drills.search-regions COMMAND fabric-lab search --first 9000000000000 --seeds 8 --jobs 1)
 add_test(NAME drills.search-features COMMAND fabric-lab search --first 2070000000000 --seeds 60 --jobs 1)
 
 # The link offset that is advised must play clean on drawn links.
