@@ -37,7 +37,7 @@ Spanning::Spanning(const api::Front& front, ProcessId self, std::shared_ptr<Envo
     : member_(std::make_shared<Member>(front, std::move(envoy))),
       home_(std::make_shared<Home>(member_)),
       directory_(directory),
-      number_(member_->plant().region->number * kMaxProcesses + self) {
+      number_((member_->plant().region->number + 1) * kMaxProcesses + self) {
   const std::vector<ProcessId>& replicas = member_->plant().replicas;
   const auto courier =
       std::make_shared<Courier>(member_, std::ranges::find(replicas, self) - replicas.begin());
