@@ -1214,9 +1214,19 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | `keep_awake.py` | No limit moved, but the machine is **kinder**: on a virtual machine, tests in lanes no longer meet a halted CPU's slow waking. A real drill with cancels counts any wait of over 3 ms as a hold-up, even one behind this loop. How often that happens was not measured. |
 | `Lanes.cmake` | A sanitized plant has 6 CPUs for 3, which is kinder. Release lanes are unchanged. |
 | `.ci/run` | Every suite still runs once in release, since its two stages take `simulated` and all the rest. The sanitizers' stage is split into `glue` and `unit`, with the same tests. A pause of 20 s comes first, and the summary now names skipped tests. |
+
+## Picks, the second time
+
+| Test | Change |
+|---|---|
+| judge and linearizer: take-overs | Stricter than when picks were first built. A take may be passed only if its **first** answer said `replaced`, and no route's frame may be before its salvo's. **Looser** in one way: such a take is no lost change if the take that passed it is then stopped. `drills.silent-takeover` shows that the old answer is charged. |
+| independent check: a route whose first answer says `replaced` | New state. It must never cut, may be `wanted` only until that answer, and other takes that were under way with it must have asked for all its levels. It is **no longer** held to cut, or to come last by its salvo's frame. The rule on frames is unchanged. |
+| `Picking.ACueThatFollowsAnUnheardPickIsNotUndone` | It required a route's frame before its salvo's, which was the fault. `ANodeDoesNotPickForItselfAroundACue` has the same events, and requires both to cut as answered. |
+| `Hedging.KnownIssueATakeOnAHealthyNode...` | An ordinary test, with 50 ms for 100, and a change of leader. |
 | `SharedPort.Limit*`, `NextGuest` and the renamed sender | The limit's case now demands silence, in `GuestsInTurn`. What is left of it, on one stated host, is a known issue. The others follow a documented change: a guest on the last one's host plays only with a `source_ip`, so they state one. The renamed sender must also stay silent without it. |
 | `models/regions.pml` | Rewritten for the protocol that was built. `VOTE_FIRST` and `OLD_VOTES` are gone with their rules: the answer now waits for every part to be logged (`ACK_FIRST`), and a part whose hold has ended is planned afresh. Three rules are new. |
 | `Running.WhatIsNotBuiltIsRefused`, `WhatIsAnotherRegionsIsNotCalledUnknown`, `regions.EndToEnd` | They demanded refusals of what is now built: a salvo across regions, and locks, saves, delays and history of another region. `Across.*` demands the results. The refusals are still demanded of a request that names the wrong region. |
 | The judge's `Salvo::is_part` | A region's judge neither times a part of a salvo across regions nor asks for the cause of its refusal. `across_check.cpp` does both, across the regions. No salvo that it judged before is affected. |
 | `TieLine.EndsWhoseFilesDifferDoNotTalk`, `View.AFileThatDiffersInWhatCrossesHasAnotherDigest` | The digest is gone: ends whose files differ now share what both describe alike. Their successors demand that a flow whose packing differs, or that one end lacks, does not cross, and that a reordered one crosses as itself. |
 | `Running.WhyDoesNotVouchForAnotherRegionsSource`, `View.CannotYetBeChangedOnAir`, one phrase of `regions.EndToEnd` | They demanded words for what was not built. The first now demands that `why` names the dead node, and `Change.*` and `AddingARegionChangesNothingOnAir` replace the second. `process_number()` had no user left, and its line in `TwoRegionsAgreeOnAllThatTheyShare` went with it. |
+| `Arming.ANearCueDoesNotWait...` and `LaterTakesKeepTheirOrder...` | They required a later take to wait for the armed salvo. They now require it to cut first, and the salvo's route to be `replaced` and not undo it. |

@@ -14,10 +14,11 @@ regions::Transport region_transport(std::function<std::shared_ptr<const Plant>()
     std::mutex mutex;
     std::map<std::string, http::Client> by_url;  // of those that have been needed
   };
-  const auto send = [latest = std::move(latest), base_port, &context, tls = credentials.has_value(),
-                     access = access_as_replica(credentials), clients = std::make_shared<Clients>()](
-                        regions::RegionNumber to, std::size_t replica, web::Request request,
-                        std::chrono::milliseconds silence, regions::Transport::Done done) {
+  const auto listen = [latest = std::move(latest), base_port, &context, tls = credentials.has_value(),
+                       access = access_as_replica(credentials), clients = std::make_shared<Clients>()](
+                          regions::RegionNumber to, std::size_t replica, web::Request request,
+                          std::chrono::milliseconds silence, regions::Transport::Done done,
+                          http::OnBody on_body) {
     const std::shared_ptr<const Region> region = latest()->region;
     if (to >= region->all.size() || replica >= region->all[to].replicas.size())
       return boost::asio::post(context, [done = std::move(done)] { done({{}, "it has left the plant"}); });
@@ -28,6 +29,10 @@ regions::Transport region_transport(std::function<std::shared_ptr<const Plant>()
     http::Client& client = clients->by_url.try_emplace(url, context, url, access).first->second;
     lock.unlock();
     vouch_for_caller(request);
+    client.send(std::move(request), std::move(done), silence, std::move(on_body));
+  };
+  const auto send = [listen](regions::RegionNumber to, std::size_t replica, web::Request request,
+                             std::chrono::milliseconds silence, regions::Transport::Done done) {
     // Read as it comes, so that a long list over a long link is not taken for silence.
     const auto body = std::make_shared<std::string>();
     const auto finish = [body, done = std::move(done)](http::Result result) {
@@ -35,11 +40,11 @@ regions::Transport region_transport(std::function<std::shared_ptr<const Plant>()
       if (result.response && result.response->status == 200) result.response->body = std::move(*body);
       done(std::move(result));
     };
-    client.send(std::move(request), finish, silence, [body](std::string_view part) {
-      return body->append(part).size() <= http::Access().reply_bytes;
-    });
+    listen(to, replica, std::move(request), silence, finish,
+           [body](std::string_view part) { return body->append(part).size() <= http::Access().reply_bytes; });
   };
-  return {send, [&context](std::function<void()> task) { boost::asio::post(context, std::move(task)); }};
+  return {send, [&context](std::function<void()> task) { boost::asio::post(context, std::move(task)); },
+          listen};
 }
 
 }  // namespace fabric::launch

@@ -41,6 +41,13 @@ constexpr std::int64_t kLaterJoinsOneIn = 4;
 // hold up only later salvos.
 constexpr int kCopies = 2;
 
+// Of a flow that comes in order: the first frame, the next, in which its last packet of sound may end, and
+// one in hand.
+constexpr int kFramesAwaitedInOrder = 3;
+
+// Sixteen pictures that are not big do not fill it, so nothing comes in order, and it is not worth asking.
+constexpr std::int64_t kWideLink = 1'000'000'000;
+
 // A flow may play nearby in one plane alone. A take waits for the other, unless that follows within this
 // time.
 constexpr Nanos kLongestUnprotected = 20ms;
@@ -237,6 +244,7 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   }
   const FlowId cut_off = add_fetches(ready.late, result.fetch);
   result.refusal = check_capacity(destination, trees_, demands_);
+  result.full = !late && !result.refusal.empty();
   if (late) {
     result.slow = result.refusal.empty() && cut_off == kNoFlow;
     result.refusal = describe_late(plant_, *ready.unmet, destination);
@@ -361,10 +369,13 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     queue.room = std::max<std::int64_t>(spare - spare / kLaterJoinsOneIn, 1);
     const double slowness =  // the time for each second of backlog
         static_cast<double>(joining_[demand.way]) / static_cast<double>(queue.room);
-    respect_guards(demand.way);
+    const std::optional<Nanos> in_order = wait_in_order(destination, demand.way);
+    if (!in_order) respect_guards(demand.way);
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
-    queue.own = std::max(queue.own, std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0)));
-    longest = std::max(longest, std::min(ahead + wait_for_past(backlog, slowness), backlog));
+    queue.own = std::max(
+        queue.own, in_order.value_or(std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0))));
+    longest =
+        std::max(longest, std::min(ahead + in_order.value_or(wait_for_past(backlog, slowness)), backlog));
     const bool spread = demand.bit_rate >= kBigBitRate &&
                         paths_.strain(trees_.sender(demand.way)) == Strain::none &&
                         paths_.strain(trees_.sender(demand.way ^ 1)) == Strain::none;
@@ -377,6 +388,22 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
                            work_[trees_.sender(demand.way ^ 1)] += work / 2});
   }
   return {depth, std::max(longest - kBackfillQueue, 0ns)};
+}
+
+// None unless the route comes in order by that way. It then has its own live media's share of the link as
+// well as the spare, and so outruns playout: a take waits only for its first frames.
+std::optional<Nanos> Admission::wait_in_order(const Destination& destination, FlowTrees::Way way) const {
+  const std::int64_t capacity = plant_.links[way / 2].capacity;
+  if (capacity >= kWideLink) return std::nullopt;
+  const std::int64_t added = added_on(demands_, way);
+  const std::int64_t spare = capacity - trees_.load(way) - added;
+  const auto is_in_order = [&](const Transits& each) {
+    return backfill::comes_in_order(plant_, each.flow, capacity, spare);
+  };
+  if (std::ranges::none_of(transits_, is_in_order)) return std::nullopt;
+  const std::int64_t joining = std::max(joining_[way], added);
+  return kFramesAwaitedInOrder * frame_period(destination.rate) * joining /
+         (joining + spare - spare / kLaterJoinsOneIn);
 }
 
 void Admission::respect_guards(FlowTrees::Way way) {
