@@ -15,6 +15,7 @@ struct Features {
   bool moves_offsets = false;
   bool falls_back = false;
   bool picks = false;  // every salvo that can be is open
+  bool has_twins = false;
 };
 
 Features features_of(std::uint64_t seed);

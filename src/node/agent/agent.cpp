@@ -89,14 +89,31 @@ RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool las
   const std::uint32_t slot = slots_[destination];
   Line& line = lines_[slot];
   if (frame < line.attention && !line.has_changeover) [[likely]] {
-    return {line.route};
+    return {line.gives_way ? nullptr : line.route};
   }
   RouteChoice choice =
       frame < line.attention ? RouteChoice{line.route} : crosspoints_[slot].choose(frame, last_chance);
   if (line.has_changeover)
     choice = changeovers_.at(destination).choose(crosspoints_[slot], choice, frame, last_chance);
   line.on_fallback = choice.fallback != 0;
+  if (line.gives_way) choice.route = nullptr;
   return choice;
+}
+
+void Agent::give_way(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease) {
+  constexpr Nanos kForItsWord = 50ms;  // twins often lose their leases together, and must not both give way
+  const SteadyTime time = contacts_.clock().at(now);  // this may be its first turn after a long stall
+  if (has_lease(now)) leased_at_ = time;
+  const bool is_cut_off = time - leased_at_ > kForItsWord;
+  if (!is_cut_off && !gives_way_) return;
+  gives_way_ = false;
+  std::optional<std::pair<ProcessId, bool>> last;  // like destinations come together
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    const ProcessId twin = plant_->destinations[crosspoints_[slot].id()].other_than(self_);
+    if (!last || last->first != twin) last = {twin, is_cut_off && twin != self_ && has_a_lease(twin)};
+    lines_[slot].gives_way = last->second;
+    gives_way_ = gives_way_ || last->second;
+  }
 }
 
 bool Agent::awaits_take(DestinationId destination, FrameNumber frame) {
@@ -181,7 +198,7 @@ void Agent::time_fetches(LocalTime now, bool after_backfill) {
 }
 
 bool Agent::is_mine(DestinationId destination) const {
-  return destination < slots_.size() && plant_->destinations[destination].node == self_;
+  return destination < slots_.size() && plant_->destinations[destination].plays_on(self_);
 }
 
 // Formats are left to playout, which marks a level that its flow does not fit, as a first route may not.

@@ -2,6 +2,7 @@
 
 #include "control/digest.h"
 #include "registry/planning/trust.h"
+#include "registry/planning/twins.h"
 #include "registry/planning/warnings.h"
 
 namespace fabric::registry {
@@ -33,9 +34,10 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
   turns_ = std::max(turns_, entry);
   for (const RouteResult& route : result.routes) {
     if (!is_pending(route.state) || route.destination == kNoDestination) continue;
-    salvo.parties[context_.plant.destinations[route.destination].node].destinations.push_back(
-        route.destination);
-    open_[route.destination].push_back(key);
+    for (const ProcessId node : context_.plant.destinations[route.destination].nodes()) {
+      salvo.parties[node].destinations.push_back(route.destination);
+      open_[route.destination].push_back(key);
+    }
     for (const Take& take : context_.state.timeline(route.destination).takes) {
       if (take.immediate && !take.is_open() && take.entry < entry && take.place <= route.frame)
         salvo.after = std::max(salvo.after,
@@ -55,6 +57,7 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
 void Picker::begin(const Plan& plan, PlantTime forecast) {
   Salvo& salvo = add(digest(plan.result.id), plan.result, plan.opens, plan.alone, turns_ + 1);
   salvo.own = true;
+  salvo.begun = context_.time();
   salvo.forecast = forecast;
   salvo.entry_at = decode_time(plan.forecast.entry_at());
 }
@@ -149,6 +152,11 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
   holds_pick ? name(key, salvo, {held, Picked::NODE, node}, !salvo.alone) : decide(key, salvo);
 }
 
+bool Picker::has_ready_twins(const Salvo& salvo, ProcessId node) const {
+  return has_stand_ins(context_.plant, node, salvo.parties.at(node).destinations,
+                       [&](ProcessId twin) { return salvo.parties.at(twin).ready; });
+}
+
 // Only the leader that proposed it knows that a silent node holds no pick. And only a node's word lets a take
 // pass an earlier one.
 bool Picker::is_awaited(const Salvo& salvo, ProcessId node) const {
@@ -156,6 +164,7 @@ bool Picker::is_awaited(const Salvo& salvo, ProcessId node) const {
   const auto follows_open = [&](DestinationId id) {
     return salvos_.at(open_.at(id).front()).turn < salvo.turn;
   };
+  if (salvo.own && has_ready_twins(salvo, node)) return false;
   return !party.ready && (!salvo.own || !is_past_waiting_for(context_, node) ||
                           std::ranges::any_of(party.destinations, follows_open));
 }
@@ -205,7 +214,21 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
     if (other.time > choice.time) choice = other;
   };
   std::vector<std::pair<ProcessId, PlantTime>> reached;
+  const auto reach = [&](ProcessId node) {
+    const Nanos delay = context_.lateness.of_node(context_.steady(), node).delay;
+    return std::pair(way_to(node) + std::max(delay, salvo.parties.at(node).detour), node);
+  };
   for (const auto& [node, party] : salvo.parties) {
+    const auto is_quicker = [&, node = node](ProcessId twin) {
+      return salvo.parties.at(twin).ready && (!salvo.parties.at(node).ready || reach(twin) < reach(node));
+    };
+    if (has_stand_ins(plant, node, party.destinations, is_quicker)) {
+      // It gets no margin, but a twin that is only further off must not have written the frame.
+      const PlantTime told = std::max(now, salvo.begun + kWriteAhead) + way_to(node);
+      for (const DestinationId id : party.destinations)
+        wait_for({instant_for(plant.destinations[id], told), Picked::WAY, node});
+      continue;
+    }
     if (!party.ready) continue;
     // Where messages are often held up for as long, both of those may have been by chance.
     const bool is_habit =
@@ -226,7 +249,7 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
   for (const auto& [node, at] : reached) {
     const Destination& one = plant.destinations[salvo.parties.at(node).destinations.front()];
     const Nanos in_hand = due_at(one, first_due(one, choice.time)) - at;
-    if (in_hand >= kMostInHand) continue;
+    if (in_hand >= kMostInHand || has_ready_twins(salvo, node)) continue;
     const double share = context_.lateness.share_held_up(node, in_hand, in_hand + period) / 2;
     auto& [shares, nodes] = hosts[{plant.processes[node].site, plant.processes[node].host}];
     shares += share;
@@ -297,6 +320,7 @@ void Picker::name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes) {
   }
   const bool has_waited = !salvo.called_off && (salvo.own || time == salvo.bound);
   for (const auto& [node, party] : salvo.parties) {
+    if (has_ready_twins(salvo, node)) continue;
     for (std::size_t i = 0; has_waited && !party.ready && i < party.destinations.size(); ++i) {
       pb::Note& warning = *picked.add_warnings();
       warning.set_route(party.destinations[i]);

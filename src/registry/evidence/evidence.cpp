@@ -26,6 +26,23 @@ bool fits(const Plant& plant, const Destination& destination, const Observation&
          seen.standin.level < seen.active.size() && std::ranges::all_of(seen.standin.flows, exists);
 }
 
+bool outweighs(const TwinWord& one, const TwinWord& other) {
+  if (std::max(one.age, other.age) > timing::kContact) return one.age < other.age;
+  const bool differ = one.seen.active != other.seen.active;
+  const auto weight = [&](const TwinWord& word) {
+    return std::tuple(word.seen.mark == Mark::none, !word.seen.unsent, word.seen.losses.frames == 0,
+                      differ ? word.report.decided_through : PlantTime{}, word.seen.protection);
+  };
+  return weight(one) > weight(other);
+}
+
+ProcessId Evidence::speaker(DestinationId id) const {
+  const Destination& destination = plant_.destinations[id];
+  const auto word = [&](ProcessId node) { return TwinWord{*observation(id, node), of(node), age(node)}; };
+  return destination.twin && outweighs(word(*destination.twin), word(destination.node)) ? *destination.twin
+                                                                                        : destination.node;
+}
+
 Evidence::Evidence(const Plant& plant, std::uint64_t run, LocalTime now)
     : plant_(plant), clock_(run, now), listening_since_(clock_.now()) {
   take_edition();
@@ -44,9 +61,11 @@ void Evidence::take_edition() {
   std::erase_if(borders_, [&](ProcessId id) { return !is_border(plant_, id); });
   takes_.forget_removed(plant_);
   const auto nothing = std::make_shared<const Observation>();
-  while (observations_.size() < plant_.destinations.size()) observations_.push_back(nothing);
-  for (DestinationId id = 0; id < observations_.size(); ++id) {
-    if (plant_.destinations[id].removed) observations_.set(id, nothing);
+  for (Observations* table : {&observations_, &twins_observations_}) {
+    while (table->size() < plant_.destinations.size()) table->push_back(nothing);
+    for (DestinationId id = 0; id < table->size(); ++id) {
+      if (plant_.destinations[id].removed) table->set(id, nothing);
+    }
   }
 }
 
@@ -131,7 +150,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
 void Evidence::observe(ProcessId from, const pb::Observation& observation) {
   if (observation.destination() >= plant_.destinations.size()) return;
   const Destination& destination = plant_.destinations[observation.destination()];
-  if (destination.node != from) return;
+  if (!destination.plays_on(from)) return;
 
   Observation seen{.active = decode_flows(observation.active()),
                    .mark = decode_enum(observation.mark(), kLastMark),
@@ -149,7 +168,8 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
                                    static_cast<std::uint8_t>(observation.blue_loss_spells())}};
   if (observation.has_standin()) seen.standin = decode(observation.standin());
   if (!fits(plant_, destination, seen)) seen = {};
-  observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
+  Observations& table = from == destination.twin ? twins_observations_ : observations_;
+  table.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
 }
 
 }  // namespace fabric::registry
