@@ -68,8 +68,8 @@ The three lists share few files. Each is in order of importance.
 2. Translate testimony, delete the void gate in `Clock::gate_in` and `are_confirmable`, and end [the mute on rejoining](bugs/two-clocks-and-regions.md).
 3. The search's regions have no breakaways, clock faults or disk faults.
 4. Transit through a third region, which needs a share of that one's links and tie lines. Without it, any-to-any needs a full mesh, and imports are static.
-5. Start CPU is 2 to 4 times one Larkspur's, against a target of 2. Let `up` write each region a digest of its neighbours, or skip far entries in `Division`. Measure control traffic.
-   Simulate `plants/ten-regions.toml` thinned, with stand-ins for a hundred: it has only been checked, and started one process at a time.
+5. Start CPU is 2 to 3 times one Larkspur's, against a target of 2. Let `up` write each region a digest of its neighbours, or skip far entries in `Division`.
+   In `hundred-larkspurs` nothing stands in for the 98 regions that do not play. Their border routers alone would load the clocks as a hundred do.
    A root's beat must arrive within 400 ms plus six times the longest link, so long chains of regions need host clocks, or the tie delays added to `grown_ms`.
 6. A cold take of an imported source gets no head start beyond the border, which costs 95 to 120 ms at three hubs. `standby` of an imported source is dropped.
 7. Not traced: some such takes are 4.5 to 5.5 frames over the judge's floor (`three-hubs`, `regions-on-hosts`). They cost a whole tie round trip where the judge counts the flow as near.

@@ -80,14 +80,17 @@ One process started alone (`bench/regions.py`, Clang at -O1, on a busy machine, 
 
 | Plant | Replica | Border router | Node |
 |---|---|---|---|
-| one Larkspur | 52 to 66; 31 | 37 to 38; 22 (23) | 49 to 70; 33 |
-| ten, under one registry | 320 to 403; 113 to 117 | 312 to 329; 36 (77) | 338 to 360; 47 |
-| ten regions, all tied, a tenth imported | 119 to 126; 37 | 127 to 144; 25 (28) | 131 to 147; 35 |
-| the same, all imported | 168 to 209; 57 | 150 to 166; 35 (44) | 209 to 228; 45 |
-| a hundred, each tied to four, a tenth imported | 143 to 144; 35 | 105 to 146; 24 (34) | 130 to 159; 34 |
-| the same, all imported | 159 to 196; 44 | 151 to 173; 28 (40) | 185 to 189; 39 |
+| one Larkspur | 63 to 67; 29 | 49 to 54; 17 (17) | 50 to 70; 28 |
+| ten, under one registry | 462; 118 | 370 to 410; 31 (77) | 396 to 423; 43 |
+| ten regions, all tied, a tenth imported | 157 to 165; 37 | 153 to 160; 21 (23) | 149 to 174; 31 |
+| the same, all imported | 217 to 218; 60 | 259 to 274; 40 (40) | 239 to 244; 42 |
+| a hundred, each tied to four, a tenth imported | 151 to 161; 34 | 151 to 155; 19 (28) | 141 to 176; 30 |
+| the same, all imported | 183 to 208; 44 | 193 to 232; 27 (35) | 210 to 215; 35 |
 
-Memory is within twice one Larkspur's. **Start time is not: it is two to four times.** The profile is flat: sorting every entry of the file, and reading each neighbour whole. Control traffic was not measured.
+With a tenth imported, memory is within 1.3 times one Larkspur's. **Start CPU is not within twice: it is two to three times,** or 0.1 s more. The profile is flat: sorting every entry of the file, and reading each neighbour whole.
+
+`hundred-larkspurs` plays two neighbours of a hundred. The other 98 are only in the file, so three of each one's four neighbours are silent. Against the same drill with one region, each had 4,540 to 4,560 control messages a second for 4,510,
+223 to 228 kB of reports for 223, and 30,800 to 31,000 sends on trunks for 30,100. Both were all live 1.2 s after the launch. Those figures are of its first form, which had breakaways, and **failed**: those across the tie line were muted, as is known.
 
 Three hubs, 60 to 90 ms apart there and back, simulated on ten seeds of each drill. No take failed, and no frame was lost without a cause.
 
