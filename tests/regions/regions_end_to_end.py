@@ -202,7 +202,8 @@ class EndToEnd(unittest.TestCase):
         applied = plant.fabric("apply", str(edited))
         self.assertEqual(applied.stdout.count("The plant runs edition 1"), 3, applied.stdout + applied.stderr)
         self.assertIn('"south" is new', applied.stderr)
-        options = ["--region", "south", "--dir", str(plant.dir / "south"), "--base-port", str(plant.base_port)]
+        options = ["--region", "south", "--dir", str(plant.dir / "south")]
+        options += ["--base-port", str(plant.base_port)]
         south = self.enterContext(subprocess.Popen([FABRIC, "up", str(edited), *options]))
         self.addCleanup(south.terminate)
         for destination, source in ("south-mon1", "east-cam2"), ("east-mon1", "south-cam3"):
