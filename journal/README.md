@@ -70,6 +70,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Naming frames from measurements](margins.md), with [`naming`](../experiments/naming)
 - [Time to mend a fetch, in place of arming](time-to-mend.md)
 - [Committing at once, and picking the frame late](picking.md), with [`picking`](../experiments/picking)
+- [Twins, and a pool](twins.md)
 - [Arming a salvo where the forecast is in doubt](arming.md), with [`arming`](../experiments/arming)
 - [Takes across long links](far-takes.md)
 - [A salvo's timeline, and what was taken out of it](take-timeline.md), with [`take-timeline`](../experiments/take-timeline)
@@ -80,6 +81,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Each node's account in the as-run log](as-run-accounts.md)
 - [Announcing an epoch](announcing-an-epoch.md)
 - [Noting aired takes on a node's disk](noting-aired-takes.md)
+- [A node's journal, and periods of the plant's time](nodes-journal.md)
 - [Stopping an all-or-nothing salvo, and what else a lock met](stopping-whole.md)
 - [A saved salvo meets a lock](yielding-to-locks.md)
 - [A level that the source lacks](lacking-levels.md)
@@ -141,6 +143,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The figures of release 0.7, and why calm takes were slower](figures-0.7.md)
 - [The figures of release 0.9](figures-0.9.md)
 - [Larkspur on 12 cores](cores.md)
+- [Copying once, and what stands in the way of halving the cost](pages.md)
 - [One process for a host](chassis.md)
 - [The media path waits for memory](cold-memory.md), with [`huge-text`](../experiments/huge-text)
 - [The tail: stalls, margins and memory](stalls.md)

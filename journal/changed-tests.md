@@ -1229,4 +1229,23 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 | The judge's `Salvo::is_part` | A region's judge neither times a part of a salvo across regions nor asks for the cause of its refusal. `across_check.cpp` does both, across the regions. No salvo that it judged before is affected. |
 | `TieLine.EndsWhoseFilesDifferDoNotTalk`, `View.AFileThatDiffersInWhatCrossesHasAnotherDigest` | The digest is gone: ends whose files differ now share what both describe alike. Their successors demand that a flow whose packing differs, or that one end lacks, does not cross, and that a reordered one crosses as itself. |
 | `Running.WhyDoesNotVouchForAnotherRegionsSource`, `View.CannotYetBeChangedOnAir`, one phrase of `regions.EndToEnd` | They demanded words for what was not built. The first now demands that `why` names the dead node, and `Change.*` and `AddingARegionChangesNothingOnAir` replace the second. `process_number()` had no user left, and its line in `TwoRegionsAgreeOnAllThatTheyShare` went with it. |
+
+## With fallbacks
+
+Not yet read by another.
+
+| Test | Change |
+|---|---|
+| `launch.venue`, the capture | It failed once, with the commentary's words in it. Its socket heard every interface until it was bound, and the gallery sends those words on loopback. Alone, beside 10,000 packets a second on loopback, 40 of 200 such sockets held one. Opened with no protocol, none of 200 did. It still takes every frame on the cable. |
+| `cli.Users`, a refused take's id | The known issue is an ordinary test. |
+| judge: `no_fallback` after a restart | Three seeds failed it wrongly. It now allows a node that restarts the documented second and link offset, whether or not it wrote a frame without routes. Before, a route that had never played was excused for good. |
+| judge: fallbacks | Only a destination that names them may play one. Such a frame counts as lost, and is excused only within the wait to return after its route's own excuse. Where timing is not promised, a lasting mute of that kind is longer by that wait. A refusal for capacity may count their flows. |
+| Eleven known issues of `DeadNode`, `SetBack`, `GoneBack`, `DescribedSalvo`, `RestedLog` and `GrownLog` | They are ordinary tests, and two demand more. A new known issue has the cut whose sync the power cut overtakes. |
+| `Gallery.APressThatLostItsQuorum*` | It is ordinary, and demands the reason too. Its request now says that it is a panel's, as a real press does. |
+| `Blemishes`, `UnheardCue.IsNotedOnce*` | They follow the new interfaces, with the same demands. Their replicas acknowledge numbers, and not reports. |
+| `cli.HandOver`'s stalled disk | The journal exists from the start, so the pipe takes its place, and stalls the open and not the write. It expects the same failure. |
+| Five known issues of `OtherFile`, `LostChange` and `DroppedUnseen` | They are ordinary tests, with the same assertions. |
+| `RecoveryWithoutANode.ItGetsTheRecoveredRouteIfItHasRestarted` | It demanded that a restart lose an acknowledged take. It now does so only on an empty disk, and a new test demands that the take is kept otherwise. |
 | `Arming.ANearCueDoesNotWait...` and `LaterTakesKeepTheirOrder...` | They required a later take to wait for the armed salvo. They now require it to cut first, and the salvo's route to be `replaced` and not undo it. |
+| judge: `ARouteIsNeverEarlierThanItsSalvo` | Stricter: the one case that it allowed is now charged. A withdrawn take's frame may move back to a pick only from a later frame that an answer gave. |
+| `seed-54000019221` and `seed-1799583000009850` have seed 2 | Picked again so that the open bugs still show, as they do on 1 and 4 of 14 seeds. Their old seeds pass, since salvos' timing has moved. |

@@ -99,6 +99,23 @@ void Outages::on_report(ProcessId from, const pb::Report& report) {
   note_unplayed(node, report);
   if (is_dated(report)) note_account(from, report);
   note_outputs(from, node, report);
+  if (!report.has_page()) return;
+  pb::JournalPlace& place = places_[from];
+  if (place.journal() != report.page().journal()) place.Clear();
+  place.set_journal(report.page().journal());
+  if (report.page().since() <= place.held()) place.set_held(std::max(place.held(), report.page().end()));
+}
+
+void Outages::acknowledge(ProcessId node, pb::Grant& grant) const {
+  if (const auto found = places_.find(node); found != places_.end()) *grant.mutable_place() = found->second;
+}
+
+void Outages::note_stored(const Places& written) {
+  for (const auto& [node, was] : written) {
+    if (const auto place = places_.find(node);
+        place != places_.end() && place->second.journal() == was.journal())
+      place->second.set_stored(was.held());
+  }
 }
 
 void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
@@ -111,25 +128,27 @@ void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
 }
 
 void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Report& report) {
-  for (const pb::Blemish& start : report.starts()) {
-    const auto output = output_of(plant_, from, start);
-    if (!output) continue;
-    add_routed(add(Item::STARTED, node, *output, start, ""), *output, start.sources());
-    leave_to_twin(out_.size() - 1, *output, from);
-  }
-  for (const pb::Blemish& run : report.blemishes()) {
-    const auto output = output_of(plant_, from, run);
-    if (!output) continue;
-    const std::size_t first_item = out_.size();
-    note_run(node, *output, run);
-    if (!output->twin) continue;
-    leave_to_twin(first_item, *output, from);
-    for (const pb::Blemish& part : twin_runs_.add(*output, from, run)) note_run(node, *output, part);
-  }
-  for (const pb::Blemish& stop : report.stops()) {
-    if (const auto output = output_of(plant_, from, stop))
-      add_routed(add(Item::REMOVED, node, output->name, decode_time(stop.stopped()), kWhyRemoved), *output,
-                 stop.sources());
+  for (const auto* list : {&report.starts(), &report.blemishes(), &report.stops(), &report.recalled()}) {
+    for (const pb::Blemish& told : *list) {
+      const auto output = output_of(plant_, from, told);
+      if (!output) continue;
+      const std::size_t first_item = out_.size();
+      if (told.stopped() != 0) {
+        add_routed(add(Item::REMOVED, node, output->name, decode_time(told.stopped()), kWhyRemoved), *output,
+                   told.sources());
+      } else if (told.frames() > 0) {
+        note_run(node, *output, told);
+        if (!output->twin) continue;
+        leave_to_twin(first_item, *output, from);
+        for (const pb::Blemish& part : twin_runs_.add(*output, from, told)) note_run(node, *output, part);
+      } else if (list == &report.recalled()) {
+        // Its line would end the node's `unheard`, and nothing says when that run stopped.
+        recalled_starts_.insert(epoch_ns(due_by(*output, told.first_frame(), told.first_offset())));
+      } else {
+        add_routed(add(Item::STARTED, node, *output, told, ""), *output, told.sources());
+        leave_to_twin(first_item, *output, from);
+      }
+    }
   }
 }
 
@@ -141,6 +160,8 @@ void Outages::leave_to_twin(std::size_t first_item, const Destination& output, P
 
 void Outages::on_moves(Moves moves) {
   for (const auto& [id, item] : moves.removed) out_.push_back(item);
+  std::ranges::move(std::exchange(moves.unheard, {}), std::back_inserter(out_));
+  if (moves.roll) out_.push_back(*std::exchange(moves.roll, std::nullopt));
   moved_.push_back({std::move(moves), evidence_.clock().now()});
 }
 
@@ -166,6 +187,9 @@ void Outages::note_account(ProcessId node, const pb::Report& report) {
 }
 
 bool Outages::carry_over(std::int64_t from, std::int64_t until) {
+  // Only a registry that serves can start an output.
+  const auto start = recalled_starts_.upper_bound(from + kSettledAfter.count());
+  if (start != recalled_starts_.end() && *start < until) return false;
   std::map<std::string, Stretch> joins;
   for (const auto& [node, first] : first_words_) {
     std::int64_t last_word = 0;
@@ -255,8 +279,7 @@ void Outages::note_silence(const std::string& node, const Stretch& ended) {
   const bool is_in_plant = found != plant_.process_ids.end();
   if (is_in_plant) {
     for (const DestinationId id : plant_.processes[found->second].destinations) {
-      // Unless the node is back, this is the only line that can say that a new output does not play.
-      if (hearing_.contains(node) && was_added_after(plant_.destinations[id].name, time)) continue;
+      if (was_added_after(plant_.destinations[id].name, time)) continue;
       const bool is_wanted =
           id < state_.destinations() &&
           is_routed(wanted_at(state_.timeline(id), first_due(plant_.destinations[id], time)));
