@@ -4,6 +4,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "control/timeline.h"
 #include "lab/judge/reading.h"
 #include "lab/judge/verdict.h"
 

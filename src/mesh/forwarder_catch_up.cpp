@@ -11,14 +11,15 @@ std::int64_t Forwarder::bit_rate(StreamId stream) const {
   return trunk_bit_rate(plant_->flows[streams_.flow(stream)].format);
 }
 
-// While one stream is catching up, others must take their turns with it.
+// While one stream is catching up, others must take their turns with it. One that does not fit, as a hint may
+// not, then starves itself and not what is on air.
 bool Forwarder::comes_in_order(PortId port, StreamId stream) const {
   const Downstream& downstream = downstreams_[port];
   const FlowId flow = streams_.flow(stream);
   if (SABOTAGED("live-goes-first")) return false;
-  return downstream.behind.empty() ? backfill::comes_in_order(*plant_, flow, downstream.capacity,
-                                                              downstream.capacity - downstream.load)
-                                   : !plant_->flows[flow].format.big();
+  return downstream.behind.empty()
+             ? backfill::comes_in_order(*plant_, flow, downstream.capacity, downstream.capacity)
+             : !plant_->flows[flow].format.big();
 }
 
 void Forwarder::begin_catching_up(LocalTime now, PortId port, StreamId stream, std::uint32_t first) {
@@ -44,12 +45,15 @@ void Forwarder::enqueue(Downstream& downstream, Request request) const {
     requests.insert(std::ranges::upper_bound(requests, each.at, {}, &Request::at), each);
   };
   const auto found = downstream.behind.find(request.stream);
+  if (request.range.repair && !downstream.behind.empty())
+    return downstream.requests.push_front(request);  // it is on air
   if (found == downstream.behind.end() || request.whole) return insert(request);
   const std::uint32_t frame = packets_per_frame(plant_->flows[streams_.flow(request.stream)].format);
+  const LocalTime asked = request.at;  // a cue joins long before its first frame is captured
   for (std::uint32_t left = request.range.count; left != 0; left -= request.range.count) {
     const std::int64_t deep =
         std::max<std::int64_t>(wrapped_lead(request.range.first, found->second.first), 0);
-    request.at = found->second.since + deep * Nanos{1s} / packets_in(request.stream, 1s);
+    request.at = std::max(asked, found->second.since + deep * Nanos{1s} / packets_in(request.stream, 1s));
     request.range.count = std::min(left, frame);
     insert(request);
     request.range.first += request.range.count;
@@ -61,6 +65,30 @@ void Forwarder::queue_live(PortMask ports, const Run& run) {
     Downstream& downstream = downstreams_[std::countr_zero(ports)];
     defer(downstream, {run.stream, {run.first, run.count}, downstream.drained_at, false});
   }
+}
+
+// A node asks several times in a round trip, in case a request is lost. A narrow link has no room to answer
+// each, so this takes off what it has just been asked for. Returns whether any is left.
+bool Forwarder::trim_repair(LocalTime now, PortId port, StreamId stream, PacketRange& range) {
+  Downstream& downstream = downstreams_[port];
+  if (range.count == 0 ||
+      !backfill::comes_in_order(*plant_, streams_.flow(stream), downstream.capacity, downstream.capacity))
+    return true;
+  std::deque<Request>& repairs = downstream.repairs;
+  const Nanos on_its_way = joins_.round_trip_of(port) + backfill::kLongestStep;
+  while (!repairs.empty() && abs(now - repairs.front().at) > on_its_way) repairs.pop_front();
+  const auto has_first = [&](const Request& each) {
+    return each.stream == stream && each.range.contains(range.first);
+  };
+  for (auto asked = std::ranges::find_if(repairs, has_first); asked != repairs.end();
+       asked = std::ranges::find_if(repairs, has_first)) {
+    const std::uint32_t covered = asked->range.count - asked->range.offset(range.first);
+    if (covered >= range.count) return false;
+    range.first += covered;
+    range.count -= covered;
+  }
+  repairs.push_back({stream, range, now});
+  return true;
 }
 
 // What is still to be sent must not be sent twice, and what was lost is due before all that waits.
