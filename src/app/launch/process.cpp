@@ -270,23 +270,23 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
   const std::string link_key = credentials ? credentials->link_key() : "";
   const HostsApi hosts = disk ? hosts_api({options.plant.dir, options.name}, link_key) : HostsApi{};
-  const RunningRole role = start_role(
-      plant, self, loop, loop.now(),
-      {.storage = disk ? &*disk : nullptr,
-       .test_signal = options.plant.test_signal,
-       .url_of = url_of,
-       .as_operator = access_as(security::Rank::operator_, credentials),
-       .as_admin = access_as(security::Rank::admin, credentials),
-       .web_context = &worker.context(),
-       .as_run = disk ? disk->as_run_options(options.plant.as_run_days) : as_run::Options{},
-       .hooks = hooks,
-       .staged_file = staged_file(options.plant.dir, options.name),
-       .round_trips = round_trip_disk(options.plant.dir, options.name, loop),
-       .journal = journal_disk(options.plant.dir, options.name, loop),
-       .add_routes = hosts.add_routes,
-       .hosts = hosts.kept,
-       .other_regions = region_transport([&] { return running->editions->latest(); }, options.plant.base_port,
-                                         credentials, worker.context())});
+  const RunningRole role =
+      start_role(plant, self, loop, loop.now(),
+                 {.storage = disk ? &*disk : nullptr,
+                  .test_signal = options.plant.test_signal,
+                  .url_of = url_of,
+                  .as_operator = access_as(security::Rank::operator_, credentials),
+                  .as_admin = access_as(security::Rank::admin, credentials),
+                  .web_context = &worker.context(),
+                  .as_run = disk ? disk->as_run_options(options.plant.as_run_days) : as_run::Options{},
+                  .hooks = hooks,
+                  .staged_file = staged_file(options.plant.dir, options.name),
+                  .round_trips = round_trip_disk(options.plant.dir, options.name, loop),
+                  .journal = journal_disk(options.plant.dir, options.name, loop),
+                  .add_routes = hosts.add_routes,
+                  .hosts = hosts.kept,
+                  .other_regions = region_transport([&] { return running->editions->latest(); },
+                                                    options.plant.base_port, credentials, worker.context())});
   running = &role;
   if (auto* node = dynamic_cast<NodeRole*>(role.machine.get())) {
     node->panel().keep_delays_in(delay_file(options.plant.dir, options.name));
