@@ -115,8 +115,10 @@ class Twins(unittest.TestCase):
             self.assertEqual(len(got), len(wanted))
 
         log = self.plant.get("/api/v1/as-run?destination=pgm&all=true")
-        results = {line["result"] for line in log}
-        self.assertEqual(results, {"started", "cut"}, log)
+        first = blocks(self.dir / "video", PICTURE_BYTES)[1][1]
+        lines = sorted((line["frame"], line["result"]) for line in log if line["frame"] > first)
+        self.assertEqual(lines, [(frame, "cut") for frame in cuts for _ in ("video", "audio")], log)
+        self.assertIn("started", [line["result"] for line in log])
 
 
 if __name__ == "__main__":

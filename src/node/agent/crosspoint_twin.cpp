@@ -15,9 +15,11 @@ constexpr Nanos kAbsentAfter = timing::kArmingWait * 2 / 3;
 // too, so both keep what they have, and the take goes on as any that has missed.
 bool Crosspoint::leaves_to_twin(std::size_t take, FlowId flow, FrameNumber frame) const {
   if (!spec_.twin || timeline_.takes[take].reschedules > 0) return false;
-  const FrameNumber lately = frame - (kAbsentAfter / frame_period(spec_.rate) + 1);
+  const std::int64_t patience = kAbsentAfter / frame_period(spec_.rate) + 1;
   const auto held = std::ranges::find(holds_, whole_flow(flow), &Hold::flow);
-  return (held != holds_.end() && held->since > lately) || media_.has_reached(id_, whole_flow(flow), lately);
+  // Frames that a stall has left out were no wait for the flow.
+  return (held != holds_.end() && media_.unwritten_from(id_) - held->since < patience) ||
+         media_.has_reached(id_, whole_flow(flow), frame - patience);
 }
 
 // Whether it cuts on its next frame, having heard of the take's own too late. That is still within the bound
