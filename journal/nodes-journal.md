@@ -29,8 +29,10 @@ The journal then comes in as a push, and the node is estranged or adopted like o
 **A cue on trial.** The node starts on it, and reports nothing of it until its media comes. If after a second only the earlier sources have come, it misses, and fails as any take does.
 Starting on the earlier sources and cutting later would air them in the common case. The cost is that after a power cut, such a cue fails if its source boots over a second later than both its node and the earlier source.
 
+A twin tries no cue, since the other may have aired it.
+
 **Syncs.** A cut was synced at most every 200 ms. Now the node rests for nine times as long as the last sync took, and 200 ms at most. A cut in that window is still lost with the power: `DeadNode.KnownIssue`.
-Only a cut that waited for the disk could close it.
+Only a cut that waited for the disk could close it. What the extra syncs cost a replica on the same disk was not measured.
 
 **Numbers on the wire.** A report's page has its numbers, and each grant says up to which the replica holds them, and has stored them. That replaced the node's list of unanswered pages, its guess that
 silent replicas had died before writing, and a second list for starts and stops.

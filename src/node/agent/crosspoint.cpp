@@ -149,8 +149,9 @@ void Crosspoint::start(FrameNumber next) {
     runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
     runs_[i].to = std::move(own);
     runs_[i].frame = kNever;
-    runs_[i].on_trial =
-        timeline_.takes[i].unaired && !timeline_.takes[i].force && runs_[i].state == TakeState::resumed;
+    // Its twin may have aired it.
+    runs_[i].on_trial = !spec_.twin && timeline_.takes[i].unaired && !timeline_.takes[i].force &&
+                        runs_[i].state == TakeState::resumed;
   }
   const Flows first = expected();
   active_.assign(first.begin(), first.end());

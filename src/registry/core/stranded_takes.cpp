@@ -65,7 +65,7 @@ bool StrandedTakes::may_have_aired(DestinationId destination, const Take& take) 
       (take.entry <= logged.after && due <= logged.from + timing::kContact))
     return true;
   const auto salvo = context_.state.history().record(take.key);
-  return (salvo && salvo->result.asked > ahead) || is_of_unclosed_period(spec.node, take);
+  return (salvo && salvo->result.asked > ahead) || is_of_unclosed_period(context_.node_for(spec), take);
 }
 
 // Only its node can say how far that period got, since it may have played on after the replicas had stopped.
