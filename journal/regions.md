@@ -92,6 +92,9 @@ With a tenth imported, memory is within 1.3 times one Larkspur's. **Start CPU is
 `hundred-larkspurs` plays two neighbours of a hundred. The other 98 are only in the file, so three of each one's four neighbours are silent. Against the same drill with one region, each had 4,540 to 4,560 control messages a second for 4,510,
 223 to 228 kB of reports for 223, and 30,800 to 31,000 sends on trunks for 30,100. Both were all live 1.2 s after the launch. Those figures are of its first form, which had breakaways, and **failed**: those across the tie line were muted, as is known.
 
+`bench/regions_across.py` was rehearsed on 8 CPUs of a busy machine, built at -O1. Two thin regions of a twentieth of a Larkspur passed, and so did one of a quarter. A region that was killed was live again after 2.3 s and, in another run, 9.5 s.
+One whole thin Larkspur, three small regions, and two small ones with full media (13% of frames clean) all failed, with their routers swamped. Routers between hosts have no real-time priority, so the shared CPUs are the likely cause. It was not traced.
+
 Three hubs, 60 to 90 ms apart there and back, simulated on ten seeds of each drill. No take failed, and no frame was lost without a cause.
 
 | Drill | Takes | Median, by region and seed | Slowest |
