@@ -60,10 +60,8 @@ Across::Across(std::span<const Plant> regions, const Drill& drill)
   }
   for (const EventLine& line : drill.events) {
     JsonFields fields(line.json);
-    const auto seconds = [&](const char* key) {
-      return Nanos{std::llround(1e9 * fields.number(key, 0, 1e6).value_or(0))};
-    };
-    record_.mishaps.push_back({seconds("at_s"), seconds("duration_s"), 0, Mishap::Kind::stated});
+    record_.mishaps.push_back(
+        {fields.time("at").value_or(0ns), fields.time("duration").value_or(0ns), 0, Mishap::Kind::stated});
   }
 }
 

@@ -205,7 +205,19 @@ std::vector<std::uint8_t> plant_file::Attachments::read_binary(const std::string
 
 std::set<std::string> files_in_base64(const PlantText& text) {
   std::set<std::string> names;
-  parse(text, std::nullopt, 0, {}, &names);
+  const toml::table table = parse_toml(text.toml, text.file_name);
+  if (!table.contains("region")) {
+    parse(text, std::nullopt, 0, {}, &names);
+    return names;
+  }
+  const plant_file::Division division{plant_file::Fields(table)};
+  for (const RegionAddress& region : division.addresses()) {
+    try {
+      parse({text.file_name, text.toml, text.files, region.name}, std::nullopt, 0, {}, &names);
+    } catch (const PlantError&) {
+      continue;  // a backup has only the files that its own region reads
+    }
+  }
   return names;
 }
 
@@ -229,6 +241,8 @@ bool names_regions(const std::filesystem::path& file) try {
 } catch (const std::runtime_error&) {
   return false;
 }
+
+bool names_regions(const PlantText& text) { return parse_toml(text.toml, text.file_name).contains("region"); }
 
 void for_each_region(const std::filesystem::path& file, std::uint64_t seed,
                      const std::function<void(Plant)>& use) {

@@ -61,6 +61,7 @@ add_test(NAME drills.search-features-in-recovery COMMAND fabric-lab search --fir
 add_test(NAME drills.search-twins COMMAND fabric-lab search --first 2480000000000 --seeds 30 --jobs 1)
 add_test(NAME drills.twins COMMAND fabric-lab drill twins --simulate)
 add_test(NAME drills.search-picks COMMAND fabric-lab search --first 3000000000000 --seeds 60 --jobs 1)
+add_test(NAME drills.search-regions COMMAND fabric-lab search --first 9000000000000 --seeds 8 --jobs 1)
 add_test(NAME drills.search-features COMMAND fabric-lab search --first 2070000000000 --seeds 60 --jobs 1)
 
 # The link offset that is advised must play clean on drawn links.

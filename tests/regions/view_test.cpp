@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "host/runtime/layout.h"
@@ -20,6 +21,13 @@ std::vector<std::string> remote_names(const Plant& plant) {
     if (process.remote) names.push_back(process.name);
   }
   return names;
+}
+
+std::set<std::uint64_t> keys_of(const std::vector<Crossing>& flows) {
+  std::set<std::uint64_t> keys;
+  for (const Crossing& flow : flows) keys.insert(flow.key);
+  EXPECT_EQ(keys.size(), flows.size());
+  return keys;
 }
 
 void expect_mistake(const Edits& edits, const std::string& words, const std::string& region = "east") {
@@ -54,8 +62,8 @@ TEST(View, IsRebuiltFromItsRecord) {
 TEST(View, TwoRegionsAgreeOnAllThatTheyShare) {
   const Plant east = compass("east");
   const Plant west = compass("west");
-  EXPECT_EQ(east.region->tied[0].digest, west.region->tied[0].digest);
-  EXPECT_EQ(east.region->tied[0].imports, west.region->tied[0].exports);
+  EXPECT_EQ(keys_of(east.region->tied[0].imports), keys_of(west.region->tied[0].exports));
+  EXPECT_EQ(keys_of(east.region->tied[0].exports), keys_of(west.region->tied[0].imports));
   EXPECT_EQ(source_number(east, east.source_ids.at("west-cam3")),
             source_number(west, west.source_ids.at("west-cam3")));
   EXPECT_NE(source_number(east, east.source_ids.at("west-cam3")),
@@ -64,18 +72,18 @@ TEST(View, TwoRegionsAgreeOnAllThatTheyShare) {
     const ProcessId there = west.process_ids.at(name);
     const ProcessId here = east.process_ids.at(name);
     EXPECT_EQ(east.processes[here].slot_phase, west.processes[there].slot_phase);
-    EXPECT_EQ(process_number(east, here), process_number(west, there));
     EXPECT_EQ(runtime::PortLayout(east, 7000).http_port(here),
               runtime::PortLayout(west, 7000).http_port(there));
   }
 }
 
-TEST(View, AFileThatDiffersInWhatCrossesHasAnotherDigest) {
-  const std::uint64_t digest = compass("east").region->tied[0].digest;
-  EXPECT_EQ(compass("east", {{"mon{1..6}", "mon{1..9}"}}).region->tied[0].digest, digest);
-  for (const auto& edit :
-       Edits{{"packets_per_frame = 6", "packets_per_frame = 9"}, {"cam{1..6}", "cam{6,1,2,3,4,5}"}})
-    EXPECT_NE(compass("east", {edit}).region->tied[0].digest, digest) << edit.second;
+TEST(View, AFlowsKeyGoesByItsNameAndFormatAndNotItsPlace) {
+  const auto keys = [](const Edits& edits) {
+    return keys_of(compass("east", edits).region->tied[0].imports);
+  };
+  EXPECT_EQ(keys({{"mon{1..6}", "mon{1..9}"}, {"cam{1..6}", "cam{6,1,2,3,4,5}"}}), keys({}));
+  EXPECT_NE(keys({{"packets_per_frame = 6", "packets_per_frame = 9"}}), keys({}));
+  EXPECT_NE(keys({{"cam{1..6}", "cam{0..5}"}, {"route = \"{region}-cam{1..6}\"", ""}}), keys({}));
 }
 
 // By way of the west's router, the east's two would be fewer hops apart than by their own links.
@@ -140,10 +148,49 @@ TEST(View, MistakesAreNamed) {
       ThrowsMessage<std::invalid_argument>(HasSubstr("needs `ports = 21`")));
 }
 
-TEST(View, CannotYetBeChangedOnAir) {
+std::shared_ptr<Plant> edited(const Plant& running, const Edits& edits, const AskedOffsets& asked = {}) {
+  return next_edition(running, 0, {"compass.toml", compass_text(edits)}, {}, asked);
+}
+
+TEST(Change, KeepsIdsKeysAndPortsWhileImportsComeAndGo) {
+  const Plant first = compass("east");
+  const auto without = edited(
+      first, {east_has("imports = false"), {"{region}-{in,out}\"\nregion", "{region}-{x,in,out}\"\nregion"}});
+  const auto again = read_record(edited(*without, {})->edition.record, 1);
+  EXPECT_THAT(needs_restart(first, *without), testing::IsEmpty());
+  EXPECT_THAT(needs_restart(*without, *again), testing::IsEmpty());
+  EXPECT_EQ(keys_of(again->region->tied[0].imports), keys_of(first.region->tied[0].imports));
+  EXPECT_EQ(again->region->tied[0].imports[0].id, picture_of(*again, "west-cam1"));
+  EXPECT_GE(picture_of(*again, "west-cam1"), first.flows.size());
+  for (const char* name : {"east-reg3", "east-blue", "east-out", "west-red"}) {
+    const ProcessId id = first.process_ids.at(name);
+    EXPECT_EQ(again->process_ids.at(name), id);
+    EXPECT_EQ(runtime::PortLayout(*again, 7000).http_port(id),
+              runtime::PortLayout(first, 7000).http_port(id));
+  }
+}
+
+TEST(Change, WhatOtherRegionsCouldNotFollowNeedsARestart) {
+  const auto causes = [](const std::string& region, const Edits& edits) {
+    const Plant running = compass(region);
+    return fmt::to_string(fmt::join(needs_restart(running, *edited(running, edits)), "; "));
+  };
+  const Edits router_first{{"[[router]]", "[[router]]\nname = \"west-x\"\nregion = \"west\"\n[[router]]"}};
+  EXPECT_THAT(causes("west", router_first), HasSubstr(R"(would not find "west-red")"));
+  EXPECT_THAT(causes("east", router_first), HasSubstr(R"(port of "west-red" differs)"));
+  EXPECT_THAT(causes("east", {{"ports = 40", "ports = 50"}}),
+              HasSubstr(R"(ports of the region "west" move)"));
+  EXPECT_THAT(causes("east", {{"east,west,north", "east,north,west"}}), HasSubstr("has the place of"));
+  EXPECT_THAT(causes("east", {{"4Mbit/s", "3Mbit/s"}}), HasSubstr("the tie line from"));
   const Plant east = compass("east");
-  EXPECT_THAT([&] { next_edition(east, 0, east.edition.text, {}); },
-              ThrowsMessage<PlantError>(HasSubstr("cannot yet")));
+  EXPECT_NO_THROW(edited(east, {}, {{0, 160ms}}));
+  EXPECT_THAT([&] { edited(east, {}, {{0, 240ms}}); }, ThrowsMessage<PlantError>(HasSubstr("up to 200 ms")));
+}
+
+TEST(View, ARegionMayStateWhereItsPortsAre) {
+  const Plant west = compass("west", {east_has("port_offset = 1000")});
+  EXPECT_EQ(runtime::PortLayout(west, 7000).http_port(west.process_ids.at("east-red")), 8009);
+  EXPECT_EQ(runtime::PortLayout(west, 7000).http_port(0), 8040);
 }
 
 }  // namespace
