@@ -47,3 +47,29 @@ On a full link with a link offset of 200 ms, one booking followed another 400 ms
 - A route on the booking's own destination counts as in its way, since a link must carry the old flow and the new together.
 - Bookings count links, not CPU time. `apply` and `drain` do not refuse a change that spoils a booking. It shows `trouble` after an `apply`, but a drain shows only when it falls due.
 - No booking repeats, spans regions, or is all or nothing.
+
+## An independent check
+
+A model that wrote none of this ran real processes, in a build from before the release, and read each output's picture from its RTP. The faults are as it found them. Each was shown by a run that passes without its trigger.
+
+| Kind | Fault |
+|---|---|
+| wrong media | A take in a booking's last 2 s plays, and is then cut to black by the end. |
+| | A booking that is `missed` for a lock still disconnects at its end, if the output has the booked source. |
+| | If a cue on the end's frame fails, the booked source stays on air, as "it had other sources by then". |
+| | A `--then` source that needs the booking's own room is accepted with no warning, and never plays. |
+| | If the `--then` source dies in the last 2 s, the end is 6 s late. |
+| lost | A restore during a booking that began after the backup ends it, as "switched by hand". |
+| wrong answer | After a restore, one that was on air at the backup, and has ended since, is `missed`. |
+| | `book` with the same id and a relative start is `rejected`, though the booking stands. |
+| | An `apply` that removes the `--then` source raises no `trouble`, and the black has no reason. |
+| | An `--end` with no date, which the clocks skip or repeat, is guessed in silence. |
+| other | A user who may not override can stop another's booking, by cancelling its salvo in the 2 s before it. |
+
+Four of these lie in the 2 s between sending a salvo and its frame, and three concern `--then`, which is not admitted as the routes are.
+
+Starts and ends cut on their frames through a leader's kill at each moment of sending. After every process was killed for 10 s, what had fallen due cut within half a second of the plant's return, and what had wholly passed was `missed`.
+Locks, absent sources, revoked and narrowed users, a claimed name, clashes, a restart with a reordered file, dated times on both nights of the clocks' change, and odd names all did as the manual says.
+On a full link with a link offset of 400 ms, one booking followed another 640 and 720 ms late. The console was not tried.
+
+One batch of eleven plants on four CPUs lost many frames, and was repeated in smaller batches. In that batch the failed cue did not show its fault, which was not traced. It did in both later runs.

@@ -66,3 +66,22 @@ Alarms take no fallback, since black and silence are often meant. They are not i
 ## An SRT output
 
 A node's `black_frame` covers only one cause. The gateway now fills any gap, also while its node is down. It counts the gap in its own turns and not in time, or a stall of the gateway would put black over pictures that were waiting in its socket.
+
+## An independent check
+
+A model that wrote none of this ran real processes, in a build from before the release, and read each output's picture and sound from its RTP.
+
+A dead camera cost 3 black frames, or 2 where sound counted. The right source played through a second failure, a lock, a breakaway, a disconnect, a forced and a failed take, a paused and a killed registry, a hand-over and an `apply` of another list.
+Five failures 1.5 s apart made one changeover. Alarms named the right source for black, frozen and silent, also at 10 bits, and told -55 from -66 dBFS. Users' limits were not tried with fallbacks.
+
+| Fault | Without the trigger |
+|---|---|
+| A take that ends a fallback is in the as-run log as from the dead source, and its `clear` line names that source as returning. | `from` is what played |
+| A node that restarts on a dead source is black for 33 or 34 frames. | 5 frames |
+| An SRT output lacks 5 pictures, and as much sound, as its node comes back. | No hole |
+| A gateway returns after 10 s to a main feed with no sound track, from a backup with sound. It is silent and `live`. | Sound plays |
+
+With real ffmpeg, a backup feed took over from a killed main, with pictures and with sound alone. A stopped caller cost another nothing, and a fourth of three was refused.
+Fields kept their order from feeds with either field first, and from 50p, and 10-bit 4:2:2 came out as stated. Captions and splices were not tried.
+
+That run shared four CPUs with two other plants. In it, a gateway changed to its backup and back within a second, with a black frame each way, and two interlaced outputs had a few black or repeated fields. Neither was traced.

@@ -73,3 +73,22 @@ On namespaces that dropped everything over 1,400 bytes, a lower `mtu` was applie
 ## A rebuilt plant
 
 The roster is outside the log, so backups lacked it. They now hold it, and a restore merges it as a hub's is merged. It has no secret: the keys follow from `link.key`.
+
+## An independent check
+
+A model that wrote none of this followed the manual on real processes, twice, in a build from before the release. The venue was behind two NATs with random ports, each losing 2% both ways, and dialled a name.
+The kernel had no netem, so the lines had no delay. Pictures were 32 by 8, and were read back from the output's RTP.
+
+| Step | Seen |
+|---|---|
+| From `apply`, through `invite` and `join`, to a camera on the programme | 2.2 and 2.5 s, by script |
+| Captures of both lines, of 8 to 10 MB each | No marker text, run of pixels, run of samples or destination's name. The same search found the marker 470 and 464 times in plain RTP. |
+| Four takes on two lines, four on one, four after its public address changed, and four after its own did | All 32 cut, with no black picture |
+| A freelancer's take, override and booking of the programme | Refused. Their monitor switched. |
+| A camera dies | 3 black frames, then its fallback, and back after it returned |
+| Both lines fail | 3 black frames, then the slate. Takes were rejected. |
+| Two matches for tomorrow, on a link with room for one, with the venue off | Accepted. A third that overlapped was refused, naming the link and the first. |
+| The invitation again; the admin token in the venue's folder; `--revoke` | Refused; not there; off air within about a second |
+
+In one more run, a destination at the venue fell back while it was cut off, and the as-run log had it on its return. A booking that fell due meanwhile cut 0.6 s after a line came back.
+Killed and started on one line, the venue cost an output 72 frames. No fault was found. Narrow lines, long lines and full-size pictures were not tried.
