@@ -86,7 +86,7 @@ class Running : public testing::Test {
   Awaited send(const std::string& via, const web::Request& request) {
     const auto [world, id] = find(via);
     const TrueTime asked = world->now();
-    const auto answer = std::make_shared<std::optional<Answer>>();
+    auto answer = std::make_shared<std::optional<Answer>>();
     world->request(id, request, [=, world = world](const std::optional<web::Response>& response) {
       *answer = response ? Answer{response->status, json::parse(response->body), world->now() - asked,
                                   response->headers}

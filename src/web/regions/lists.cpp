@@ -26,7 +26,7 @@ std::shared_ptr<const Outline> StaleRows::outline_of(RegionNumber region) {
   std::unique_lock lock(mutex_);
   if (const auto kept = outlines_.find(region); kept != outlines_.end()) return kept->second;
   lock.unlock();
-  const auto outline = std::make_shared<const Outline>(
+  auto outline = std::make_shared<const Outline>(
       outline_of_region(plant_.edition.text, plant_.region->all[region].name));
   lock.lock();
   if (outlines_.size() < kMostOutlines) outlines_[region] = outline;

@@ -1,6 +1,7 @@
 // A replica tells a client that its request is queued, but only while asking another would not help.
 #include "control/hedging.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "tests/known_issue.h"
@@ -62,7 +63,7 @@ TEST_F(Hedging, ATakeOnAHealthyNodeWaitsForNoSalvoThatRequiresAll) {
     ASSERT_TRUE(whole);
     EXPECT_EQ(whole->routes[0].state, TakeState::replaced);
     EXPECT_EQ(playing("mon1"), "cam3 cam3");
-    EXPECT_EQ(playing("far1"), source + " " + source);
+    EXPECT_EQ(playing("far1"), fmt::format("{0} {0}", source));
     if (loses_leader) sim.start(first);
     run(3s);
   }
