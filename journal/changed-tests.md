@@ -1232,8 +1232,6 @@ Another model that wrote none of these read them, and CI's changes since 3cae6a0
 
 ## With fallbacks
 
-Not yet read by another.
-
 | Test | Change |
 |---|---|
 | `launch.venue`, the capture | It failed once, with the commentary's words in it. Its socket heard every interface until it was bound, and the gallery sends those words on loopback. Alone, beside 10,000 packets a second on loopback, 40 of 200 such sockets held one. Opened with no protocol, none of 200 did. It still takes every frame on the cable. |
@@ -1249,3 +1247,49 @@ Not yet read by another.
 | `Arming.ANearCueDoesNotWait...` and `LaterTakesKeepTheirOrder...` | They required a later take to wait for the armed salvo. They now require it to cut first, and the salvo's route to be `replaced` and not undo it. |
 | judge: `ARouteIsNeverEarlierThanItsSalvo` | Stricter: the one case that it allowed is now charged. A withdrawn take's frame may move back to a pick only from a later frame that an answer gave. |
 | `seed-54000019221` and `seed-1799583000009850` have seed 2 | Picked again so that the open bugs still show, as they do on 1 and 4 of 14 seeds. Their old seeds pass, since salvos' timing has moved. |
+
+## Read after 2cfae6f8
+
+A model that wrote none of them read the changes up to 5098214c. It ran the seeds and the drill that it names, on builds of branches close to that commit. The rest is by reading.
+
+### Looser, with no good reason
+
+| Change | Verdict |
+|---|---|
+| `scripts/soak` (not declared) | Every seed from 9,000,000,000,000 draws regions, and the soak begins at the time in microseconds. So its 20,000 seeds have **one theme**, with no clock or disk faults, picks, twins or fallbacks. With such a seed, `search --theme plain` never ends. |
+| `search-twins` has 30 seeds, where its draft had 60 (not declared) | It stops just before the first that fails. 5 of the 30 that were dropped fail: three on P1, one on P2 and one on P6. The known issues have their kinds. |
+| judge: `twins_differ` (not declared) | An old source past a cut breaks P2, which assumes nothing of timing. The judge counts it as a lost frame, and excuses it for 1 s after a fault near either twin or on either plane. Without its `clean_share`, `twin-hears-late` has 7 such frames and **passes**. |
+| judge: a first answer of `replaced` | Any other take of that level that was sent earlier and is not placed before it excuses the loss, even a cue for hours later, or a cancelled one. It should be an immediate take that was under way too, as `Take::precedes` demands. The linearizer asks for no other take at all. |
+| judge: a withdrawn take's frame may move to its bound | P2 allows that of a cut-off node that fired it. The judge asks only for words in the `reason`, and its own test passes with no fault. The independent check still charges it. |
+| `search-cues` starts at 500000633 | The range was moved past a failure. Of the old 45 seeds only 500000632 fails, and it is kept as a known issue. The other 44 pass, and are no longer run. |
+| `hundred-larkspurs` has no breakaways (not declared here) | Its workload was thinned after it failed. The drill says so, and `KnownIssue.two-clocks-across` holds the fault. It is no pass of match day's traffic. |
+| `across_check.cpp` | Any mishap nearby excuses a whole salvo's refusal, and its stated cause is not checked. On real processes the `across` limits are skipped with no doubt recorded. |
+
+### The guarantees
+
+| Promise | Verdict |
+|---|---|
+| P2: a frame that an entry "names or bounds"; P5: an open take fires on its bound | Wider, and as the design has it. A route that is given a frame before its salvo's is a known issue with no test. Seed 16 of `drills.search` fails as `misnamed`. |
+| P2: fallbacks | A new kind of cut, only where the plant file asks for it. |
+| P1: `replaced` | The text still gives only a missed frame as its cause. A later take now also replaces a route of an open or armed salvo, even one that requires all. |
+| Twins | The page does not mention them. They break P1 and P2 by [known issues](../docs/known-issues.md), and a twin that is cut off stops sending while the other has a lease, which P5 does not say. |
+| The first sender on a port | Stronger for a guest that restarts. But the row lost "unless it has played there under another `sender_id`", so it reads wider than the product is. |
+
+### Looser for a reason, as strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| judge: twins' merged tape, `stale`, P5, cancels and put-backs (not declared) | They follow the feature, and change nothing without twins. A lost frame or missed take needs an excuse for both. Sound from one twin beside the other's picture is not judged. |
+| judge: fallbacks, and the allowance after a restart | Justified. It is bounded, ends at the first good frame, and four sabotages bite. The wait to return never halves again in the judge, so up to 16 times it is excused. Such frames are unclean, but not `marked`. |
+| independent check: `replaced` | Justified. It demands no cut, and takes under way at the same time for every level. No forgery tests it. |
+| judge: no route before its salvo; `is_part` | As strict as at 2cfae6f8. |
+| Three known issues with other seeds | They still demand the same fault. Their old seeds pass, and are not kept as ordinary tests. |
+| `Arming`, `Hedging`, `RecoveryWithoutANode` | They follow documented changes, and the last two are stricter. No test now drains the source of a plain open take. |
+| `launch.venue` | As strict on the cable, and it checks more. The old socket heard loopback, so the test was wrong. |
+| `cli.Users` | Stricter. |
+| `cli.HandOver` | The same demand. It stalls an open, so a write that stalls on an open journal is not covered. |
+| `UnheardCue`, `Blemishes` | As strict. `replace` is durable by its contract. |
+| `SharedPort`, `NextGuest` | Stricter for two hosts. On one host they now need a `source_ip`, which is an upgrade step. |
+| `regions.pml`, and the tests of regions | They follow what was built. Eight switches must fail, where six did. |
+| Known issues of `Feed`, `CodedInput`, `Tsl` and the Videohub table (not declared) | Ordinary tests, with the same assertions. |
+| A real drill's `wan` turns shared memory off only on its own links (not declared) | The same weather on less CPU, so part of any gain in such a drill comes from the harness. |
