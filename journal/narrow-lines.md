@@ -42,3 +42,22 @@ That is 2.6 frames over the floor. A take that comes within a few frames of the 
 
 A station's two outputs and two takes are four feeds, which its line cannot carry. Three salvos in ten had a route refused for that, with 30 stations.
 A take that lacks capacity now waits, for up to a second, if an earlier one is about to cut on its node and so leave its old flows.
+
+## An independent check
+
+A model that wrote none of this ran the drill on real processes, and then 14 cold takes, 2 s apart, beside a second output on the same line. Up to three plants shared four CPUs. A take that was given a later frame counts as failed.
+
+| Case | Takes; failed | Median, ms | Worst, ms |
+|---|---|---|---|
+| the drill itself | 30; 0 | 74 | 469 |
+| one output | 14; 1 | 74 | 144: the entry left the registry 44 ms late |
+| a second at 100 ms takes the same feed 1 s later | 28; 0 | 64; the second's 49 | 87 |
+| so does one at 400 ms | 28; 0 | 49; the second's 37 | 76 |
+| so does one at 1 s | 28; 8 | 87; over half of the second's failed | 635 |
+| the same, again | 28; 1 | 74; the second's 306 | 384 |
+| the same, simulated | 28; 0 | 72; the second's 317 | 337 |
+| a second at 100 ms has a cue for that feed, 0.5 s ahead | 14; 0 | 67 | 75 |
+| so has one at 400 ms | 14; 1 | 66 | 147: the picture came 3.5 ms late |
+
+So the median of 2.7 frames over the floor holds on real processes. No frame was marked, but the first run at 1 s had 14 late ones.
+**An output that needs older frames of a flow that its node already has does not gain.** That backfill probably has only the spare capacity, and its forecast is too hopeful. This was not traced.

@@ -99,3 +99,14 @@ A node no longer picks for itself behind an open salvo or around a cue, since an
 A lone node that picks while nobody hears it is answered with the bound, and its next report puts the record right. If it dies first, the record says `resumed`, and the true frame is lost.
 So it is for a node that misses the pick, cuts on the bound, and dies before it is heard. With no leader a salvo cuts on its bound, and its answer is `unknown`.
 [The known issues](../docs/known-issues.md) have the rest.
+
+## An independent check
+
+A model that wrote none of this ran [overlapping requests on real processes](twins.md#an-independent-check) with `pick_frames`, twice for 45 s, as leaders were stalled, killed and cut off, and nodes stalled and killed.
+Of 1,587 salvos' 3,168 cuts, every one that was read was on the look-up's frame, and no first answer's frame changed. No cancel's answer was false.
+
+`tests.independent --pick-frames --no-opening --seconds 40 --seed 71` broke nothing that must always hold. It missed one statement about timing: 3 of 731 takes that were cancelled at short notice fired.
+Its reader fell behind 14,863 times on its four CPUs, so many frames went unread.
+
+Without `pick_frames`, a lone node was stopped for 1 s over three salvos. It woke on the old source, and played it for 4 to 8 frames, some 0.7 s after the frame of the first answer, in every round.
+The look-up then said `renamed` and gave the true frame, so P2 held. But the salvo was split: its other node had cut.

@@ -48,5 +48,38 @@ So twins are the recommended way. `twin` on only some destinations gives the poo
 
 - The five rows of [the known issues](../docs/known-issues.md). Seeds from 2,480,000,000,000 have twins, and about one in twelve fails by these.
 - A run that one twin began while the other played is not logged if the other then dies, until its next reminder. Each twin's levels are proven aligned only among themselves, so a receiver could join one's picture to the other's sound.
-- `fabric check`, `drain`, `why`, automatic link offsets and a forced recovery look only at `node`. ffmpeg was not tried as the receiver.
+- `fabric check`, `drain`, `why`, automatic link offsets and a forced recovery look only at `node`.
 - Flows do not yet leave a slow router.
+
+## An independent check
+
+A model that wrote none of this tested a release build from about c678e246, on real processes on one host. The plant had three replicas, two planes, three twinned outputs (80, 120 and 400 ms) and three lone ones, at 50 frames/s.
+Two or three plants shared four CPUs. Four clients sent overlapping takes, salvos, cues, cancels, locks and resends. Both rings and both legs of RTP were compared with the look-ups, the status and the as-run log.
+
+| Faults, of 20 ms to 2 s | Seconds; cuts | Result |
+|---|---|---|
+| none | 20; 784 | both twins withheld one frame |
+| one twin stalled | 20; 719 | the other withheld one frame of two outputs |
+| one twin stalled, killed or cut off | 45; 1,527 | the legs differed 7 times, for up to 17 frames; the five that were read began at a cut-off |
+| both stalled, killed or cut off | 45; 1,590 | the legs differed twice, on waking |
+| leaders and single twins, with `pick_frames`, twice | 90; 3,168 | nothing wrong |
+
+The first two runs' locks were malformed, and so refused. No status was falsely `live`, no accepted take was lost, no resend cut twice and no take passed a lock.
+Locks by IS-05, a change of link offset with one twin stalled, adding a twin by `apply`, and a hand-over all worked. A fallback is refused clearly. A survivor plays on when the registry then loses its quorum.
+
+Each of these was then shown alone, and did not show without its trigger. The causes are guesses from the code.
+
+| Steps | Seen | Likely cause |
+|---|---|---|
+| Cut one twin's control, take, then kill two replicas. | It sent the old source again, for the 155 frames left in the run. | It stops giving way when the other's lease ends. |
+| Cut both links of one twin, and take at once. | 18 frames of the old source, at 400 ms. | It doubts only takes that it has heard of. |
+| Stop both for 1 s, over three takes. | In 4 rounds of 8, one sent 7 to 11 old frames after the look-up's frame. | One fires the overdue take, and the other misses it. |
+| Stop one for 2 s, into `rtpjitterbuffer latency=50`. | 2 or 3 torn pictures and old sound, in 3 runs of 3. | Its queued packets leave 2 s late. |
+| Cut one twin's control, and cancel a cue 0.4 s ahead. | 200, never `unconfirmed` or `fired`, but it aired 3 frames. | One twin's word confirms. |
+| Stall the sources for 100 ms during a take, at 400 ms. | Neither sent 28 frames in 10 takes, with no as-run line. A lone output lost none. | `may_miss_pick` holds for both. |
+| Cut both links of a twin that hosts the source. | Nobody sent 550 frames of 580, against P5. | It believes the other's last link state. |
+| Kill a cue's source 130 ms ahead. | Both cut to nothing and stayed there. A lone output kept its source. | Each counts on the other. |
+| Receive one port with ffmpeg. | Half to four fifths of the sound packets played twice. Pictures were whole through every stall and kill. | It drops only numbers below its last. |
+| Receive one port with `sdpdemux`. | It lost 2.3 s when the twin that it followed stopped. | It takes the other for an SSRC collision. |
+
+Foreign streams, multicast and lost disks were not tried.
