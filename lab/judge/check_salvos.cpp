@@ -48,7 +48,8 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id, bool 
     const auto claims = [&](const Take* other) {
       if (other == &take || other->flows[level] == kLeftAlone || other->named.empty()) return false;
       // Its client was told at once that it never plays, so nothing is lost if the other is then stopped.
-      if (take.taken_over && other->salvo->due < take.salvo->acknowledged && !other->precedes(take))
+      if (take.taken_over && !other->salvo->asked_frame && other->salvo->due < take.salvo->acknowledged &&
+          take.salvo->due < other->salvo->acknowledged && !other->precedes(take))
         return true;
       if (other->withdrawn())
         return other->fired && other->flows[level] == take.flows[level];  // it did this one's work

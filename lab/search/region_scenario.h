@@ -4,7 +4,9 @@
 
 namespace fabric::lab {
 
-inline constexpr std::uint64_t kFirstRegionSeed = 9'000'000'000'000;  // every seed from here on draws regions
+// These seeds draw regions, and nothing else.
+inline constexpr std::uint64_t kFirstRegionSeed = 9'000'000'000'000;
+inline constexpr std::uint64_t kEndOfRegionSeeds = 10'000'000'000'000;
 
 Scenario make_region_scenario(std::uint64_t seed);
 

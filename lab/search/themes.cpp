@@ -340,7 +340,7 @@ constexpr Theme kThemes[] = {
 std::span<const Theme> themes() { return kThemes; }
 
 const Theme& theme_of(std::uint64_t seed) {
-  if (seed >= kFirstRegionSeed) return kRegions;
+  if (seed >= kFirstRegionSeed && seed < kEndOfRegionSeeds) return kRegions;
   if (is_clock_seed(seed)) return themes().back();
   // The journal cites lower seeds, so those keep the themes that they had.
   const std::size_t choices = seed < 500'000'000        ? 13

@@ -47,6 +47,7 @@ cmake_language(DEFER CALL give_lanes)
 
 add_test(NAME drills.every-event COMMAND fabric-lab drill ${every_event} --simulate)
 add_test(NAME drills.search COMMAND fabric-lab search --seeds 40 --jobs 1)
+add_test(NAME drills.search-first-cues COMMAND fabric-lab search --first 500000000 --seeds 44 --jobs 1 --theme running-order saved readings)
 add_test(NAME drills.search-cues COMMAND fabric-lab search --first 500000633 --seeds 45 --jobs 1 --theme running-order saved readings)
 add_test(NAME drills.search-log COMMAND fabric-lab search --first 500000000 --seeds 30 --jobs 1 --theme slow-commit lagging full-links)
 add_test(NAME drills.search-editions COMMAND fabric-lab search --first 1000000000 --seeds 24 --jobs 1 --theme missed-apply recovery absent-and-lossy)

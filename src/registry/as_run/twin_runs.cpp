@@ -29,13 +29,20 @@ pb::Blemish common_part(const pb::Blemish& first, const pb::Blemish& second) {
 
 std::vector<pb::Blemish> TwinRuns::add(const Destination& output, ProcessId from, const pb::Blemish& run) {
   std::deque<pb::Blemish>& own = runs_[{output.name, from}];
-  std::erase_if(own, [&](const pb::Blemish& known) { return known.first_frame() == run.first_frame(); });
+  const auto known = std::ranges::find(own, run.first_frame(), &pb::Blemish::first_frame);
+  // A long run is told again in every report, and would each time repeat all of the other's that it spans.
+  std::int64_t news_from = run.first_frame();
+  if (known != own.end()) {
+    if (known->last_frame() == run.last_frame() && known->cleared() == run.cleared()) return {};
+    news_from = std::min(known->last_frame(), run.last_frame());
+    own.erase(known);
+  }
   own.push_back(run);
   if (own.size() > kRunsKept) own.pop_front();
 
   std::vector<pb::Blemish> parts;
   for (const pb::Blemish& other : runs_[{output.name, output.other_than(from)}]) {
-    if (other.first_frame() > run.last_frame() || other.last_frame() < run.first_frame()) continue;
+    if (other.first_frame() > run.last_frame() || other.last_frame() < news_from) continue;
     parts.push_back(from == output.node ? common_part(run, other) : common_part(other, run));
   }
   return parts;

@@ -2,6 +2,8 @@
 // what plays: each is copied as its node holds it, and goes on from there by the usual rules.
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "control/codec.h"
 #include "control/digest.h"
 #include "registry/state/as_run.h"
@@ -204,10 +206,30 @@ class TakeChanges::Adoption {
       const FrameNumber first = redates_salvos_ ? route.frame : take.place;  // see State::redate
       route.frame = changes_.schedule_.first_due(id_, held_.level_cuts[level].due);
       route.rescheduled = route.rescheduled || route.frame != first;
-      if (take.is_open()) route.reason += ", and its frame was picked by an entry that was lost";
+      if (!take.is_open()) return;
+      route.reason += ", and its frame was picked by an entry that was lost";
+      date_from_opening(take);
       return;
     }
     recall_frame(take, route);
+  }
+
+  // No route may be before its salvo. So one whose pick is lost gets the soonest frame that could have been
+  // picked.
+  void date_from_opening(const Take& take) {
+    SalvoResult& salvo = changes_.drafts_.record(take.key)->result;
+    if (take.opens < salvo.time) {
+      // The state does not know the house rate, but the salvo's frame and time both count from the epoch.
+      const double period =
+          static_cast<double>(epoch_ns(salvo.time)) / static_cast<double>(salvo.frame.value);
+      salvo.frame =
+          salvo.frame - std::llround(static_cast<double>((salvo.time - take.opens).count()) / period);
+      salvo.time = take.opens;
+    }
+    for (RouteResult& route : salvo.routes) {
+      if (route.destination == kNoDestination || route.state == TakeState::rejected) continue;
+      route.rescheduled = route.frame != changes_.schedule_.first_due(route.destination, salvo.time);
+    }
   }
 
   // Only a take whose frame has come can have missed it. A node that restarts forgets its new frames.
