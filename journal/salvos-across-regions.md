@@ -64,6 +64,44 @@ That was left out because the decision would then need a second connection while
 - **That a salvo could wait in each region for the one before it.** That cost a round trip whenever two shared a destination, and 298 ms at worst. The home now orders those that are its own.
 - **That a home's `unknown` was worth asking its other replicas about.** It is about a third region, and three tries took 9 s.
 
+## An independent check
+
+A model that wrote none of this tested a release build of 0.9.0 against the manual. The plant was `tests/regions/compass.toml` with wider tie lines: 19 real processes, on four CPUs that up to four such plants shared.
+Nine clients sent takes, salvos across regions, cues, resends, cancels, undos and locks to replicas drawn at random. Every few seconds a leader, a router or a region was killed, a leader or a region frozen, or a region cut off one way or both.
+The kernel had no netem, so in three runs a Python relay delayed HTTP between regions by 30 ms each way. Two had no relay and no delay. The check read every ring, and it caught a cut that was moved by one frame in a copy of a record.
+
+| Five runs, of 50 to 100 s, with 86 faults | |
+|---|---|
+| salvos and undos; those across regions | 2,456; 1,939 |
+| frames read; torn, or from a source that the record does not explain | 237,819; none |
+| acknowledged salvos lost; resends that cut twice; rejected routes that cut; cuts through a lock | none |
+| `require: all` with some routes rejected and others cut | none |
+| `live` rows; false ones; lists that lacked a region | 17,240; none; none |
+| salvos that cut on more than one frame, each marked `renamed` | 32. At least 7 had no fault beside them, all in runs with the relay |
+| salvos that a cancel or a lock stopped only in part, as their look-ups say | 17. One had no fault beside it: a cancel sent 380 ms ahead, while requests were taking 0.7 s |
+| as-run lines later than the look-up's frame | 10, each where a node was killed or frozen over that frame |
+
+Single cases also held. A decision and a cancel each outlived the killing of every replica that knew of them. A late part yielded to a take made meanwhile, even after a restart, and was rejected after a minute.
+A cancel or a lock reached a third region while the home was cut off. A revocation stopped every part of a cue. A replica that started while a region was out listed it as `stale`.
+
+These faults were found. Each was shown by a script that passes when the trigger is left out. The causes are from reading the code.
+
+| Trigger | What happened | Likely cause |
+|---|---|---|
+| A user may take none of the home's routes, but some in another region | 403 `rejected`, yet the other region cut | `Home::ask_parts` returns the home's own 403, though the decision is logged |
+| A user cancels another's cue, or locks part of one that requires all, and may switch only one region's part | Every part was stopped. Within one region that is refused | Each region judges its own part, and `Courier` then stops the rest in no user's name |
+| A user locks destinations in two regions, and may not switch one | 201 with `rejected` 0, and no word of the one left unlocked | `join_edits` drops a refusal that has no routes |
+| A saved salvo is deleted while its fire is `unknown` | The resend was `accepted`, with the home's routes alone, and a region had not cut | `fire_here` goes by the saved salvo, and not by the id's record |
+| Two salvos with one id have different homes | A look-up gave either, by replica, and not 409 | `seek` takes the first home that answers |
+| A name is saved again without its first region | Both copies stayed, and the old one still fired | Only the new keeper is told |
+| The home's replicas restart after 180 salvos, with the relay | About 1,000 new connections a second. Salvos between the other two regions were refused for all 16 s that were watched | `Courier` repeats every recent decision at once, and each timeout costs a connection |
+| A region of three replicas is silent | A take for it was answered after 10.5 s | `Envoy::try_next` waits 3.5 s for each in turn |
+
+The storm needs a way between regions that is slow to make connections, as the relay was. Without it, a restart after 1,200 salvos made 36,000 connections in 4 s, and nothing was refused.
+With it, the regions in one random run could not reach each other for about 35 s after the last cut had ended, and a part cut 47 s late. The three runs with the relay sent far fewer salvos, probably for this reason.
+
+Not tested: salvos of more than four routes, old or empty disks, `apply` under faults, the event stream, and named users beside faults.
+
 ## Limits
 
 - A region that loses its leader between its vote and its part cuts late, as the record says.
