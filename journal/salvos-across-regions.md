@@ -78,7 +78,7 @@ The kernel had no netem, so in three runs a Python relay delayed HTTP between re
 | `require: all` with some routes rejected and others cut | none |
 | `live` rows; false ones; lists that lacked a region | 17,240; none; none |
 | salvos that cut on more than one frame, each marked `renamed` | 32. At least 7 had no fault beside them, all in runs with the relay |
-| salvos that a cancel or a lock stopped only in part, as their look-ups say | 17. One had no fault beside it: a cancel sent 380 ms ahead, while requests were taking 0.7 s |
+| salvos that a cancel or a lock stopped only in part, as their look-ups say | 17. That includes locks on cues that did not require all, which is right. One cancel, sent 380 ms ahead, missed a region with no fault put in, while requests were taking 0.7 s |
 | as-run lines later than the look-up's frame | 10, each where a node was killed or frozen over that frame |
 
 Single cases also held. A decision and a cancel each outlived the killing of every replica that knew of them. A late part yielded to a take made meanwhile, even after a restart, and was rejected after a minute.
