@@ -68,6 +68,19 @@ This was reproduced in simulation, and not run again on separate machines. The e
 Hints are withheld too: with them, a refused salvo still cost 1,640 frames. It is coarse. All 4,500 routes of half Larkspur, on eight real CPUs, failed in three runs of three
 (before: two of three), and cost 0.1% to 1.1% of the run's frames, so it seems that they were not refused. Neither build sank. 9,000 routes were not run.
 
+**A refusal must be cheap too.** The forecast's sentence went into the log once for each route, and the replicas took that in on the host that had no time to spare.
+Now only the salvo has the sentence, and each route names the process. The nodes' journal was suspected first, but it had only changed which seeds fail.
+
+| `salvo-past-the-cpus`, seeds 1 to 60 | Seeds with late frames |
+|---|---|
+| before the nodes' journal | 19 |
+| with it | 20 |
+| a mark in the codec for "as the salvo's reason", which would change the stored format | 7 |
+| **a short reason for each route** | the same 7 |
+
+On those seven, the three replicas send each other 9 to 13 kB within 70 ms, about 3 s after the start. By their timing and shape these are the as-run log's pages (`GapFiller`), but they were not decoded.
+Giving each replica its own turn to ask was not tried.
+
 ## What is left
 
 - A node does not shed for a saturated router or source on another host.

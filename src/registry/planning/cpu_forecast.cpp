@@ -67,7 +67,7 @@ std::map<std::string, double> CpuForecast::work_by_host() const {
   return work;
 }
 
-std::string CpuForecast::refusal() const {
+std::optional<CpuForecast::Shortage> CpuForecast::shortage() const {
   if (before_.empty()) return {};
   const std::map<std::string, double> after = work_by_host();
   for (const ProcessId id : present(context_.plant.processes)) {
@@ -77,10 +77,12 @@ std::string CpuForecast::refusal() const {
     if (share < kLeastTelling || growth < kLeastGrowth || context_.evidence.age(id) > timing::kProcessAge ||
         share * growth <= 1)
       continue;
-    return fmt::format(
-        "\"{}\" has no CPU time for this salvo, which would take its host from {:.0f}% of its CPUs to about "
-        "{:.0f}%; send it in parts",
-        process.name, 100 * share, 100 * share * growth);
+    const std::string brief = fmt::format("\"{}\" has no CPU time", process.name);
+    return Shortage{
+        fmt::format("{} for this salvo, which would take its host from {:.0f}% of its CPUs to about "
+                    "{:.0f}%; send it in parts",
+                    brief, 100 * share, 100 * share * growth),
+        brief};
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "registry/planning/context.h"
 
@@ -17,7 +18,12 @@ class CpuForecast {
   CpuForecast(Context& context, const SalvoRequest& request, bool armed);
 
   bool is_in_doubt() const { return !before_.empty(); }
-  std::string refusal() const;  // after; empty if it fits
+
+  struct Shortage {
+    std::string of_salvo;
+    std::string of_route;  // short, since the log has it once for each, and those hosts must carry the entry
+  };
+  std::optional<Shortage> shortage() const;  // after
 
  private:
   std::map<std::string, double> work_by_host() const;

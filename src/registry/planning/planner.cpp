@@ -75,7 +75,7 @@ std::optional<Plan> Planner::worth_hinting(const SalvoRequest& request) {
   // Its hints alone would overload the hosts.
   if (const CpuForecast cpus(context_, request, false); cpus.is_in_doubt()) {
     Plan tried = check_routes(request, Check::capacity);
-    const bool fits = cpus.refusal().empty();
+    const bool fits = !cpus.shortage();
     under_way_.release(request, tried);
     if (!fits) return std::nullopt;
   }
@@ -142,8 +142,9 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted, co
     reject_all(request, plan, Refusal::invalid, "every route was rejected");
   } else if (request.require_all && std::cmp_less(accepted, request.routes.size())) {
     reject_all(request, plan, Refusal::invalid, "all routes were required, and another was rejected");
-  } else if (const auto shortage = cpus.refusal(); !shortage.empty()) {
-    reject_all(request, plan, Refusal::invalid, shortage);
+  } else if (const auto shortage = cpus.shortage()) {
+    reject_all(request, plan, Refusal::invalid, shortage->of_route);
+    plan.result.reason = shortage->of_salvo;
   } else if (request.frame && *request.frame <= frame_at(now, plant_.house_rate)) {
     reject_all(request, plan, Refusal::too_late,
                fmt::format("frame {} is past: the plant is at frame {}", request.frame->value,
