@@ -1293,3 +1293,11 @@ A model that wrote none of them read the changes up to 5098214c. It ran the seed
 | `regions.pml`, and the tests of regions | They follow what was built. Eight switches must fail, where six did. |
 | Known issues of `Feed`, `CodedInput`, `Tsl` and the Videohub table (not declared) | Ordinary tests, with the same assertions. |
 | A real drill's `wan` turns shared memory off only on its own links (not declared) | The same weather on less CPU, so part of any gain in such a drill comes from the harness. |
+
+## After the nodes' journal
+
+| Test | Change |
+|---|---|
+| `Life.AStoppedTakeOutlastsTheLeader` | Its timing was changed after it failed: the cancel comes 5 ms later, with the same assertions. It needs a cancel that is too near to withdraw the take, and had one by chance. It now came 87 µs before that limit, so `withdrawn` was right. `SoDoesOneThatIsStoppedAtOnce` keeps the old timing and the final assertions, and takes either state on the way. |
+| `KnownIssue.saturated-host` | Its seed is 9, since seed 1 began to pass. The bug is **not fixed**: seeds 3, 9, 11 and 16 of 20 fail, where 7 did. |
+| `KnownIssue.salvo-past-the-cpus` | Added, on seed 3. The ordinary drill is unchanged, but [7 of 60 seeds fail](shedding-outputs.md#decisions). |

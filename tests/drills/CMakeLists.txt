@@ -85,7 +85,9 @@ add_test(NAME drills.KnownIssue.slow-venues
 add_test(NAME drills.saturated-host COMMAND ${here}/most_seeds.sh "limit.*clean_share: is 9.9[89]" $<TARGET_FILE:fabric-lab>
          drill ${here}/any-seed/saturated-host.toml --simulate)
 add_test(NAME drills.KnownIssue.saturated-host
-         COMMAND ${must_fail} "limit[^\n]*clean_share" $<TARGET_FILE:fabric-lab> drill ${here}/any-seed/saturated-host.toml --simulate)
+         COMMAND ${must_fail} "limit[^\n]*clean_share" $<TARGET_FILE:fabric-lab> drill ${here}/any-seed/saturated-host.toml --seed 9 --simulate)
+add_test(NAME drills.KnownIssue.salvo-past-the-cpus
+         COMMAND ${must_fail} "limit[^\n]*clean_share" $<TARGET_FILE:fabric-lab> drill ${here}/salvo-past-the-cpus.toml --seed 3 --simulate)
 
 # On drawn plants no frame or take may fail. How fast the takes are is for `drawn-day` to say.
 foreach(seed RANGE 1 6)

@@ -97,9 +97,25 @@ TEST_F(Life, ALockStopsATakeForADeadNodeThoughTheLeaderHasRestartedSince) {
 TEST_F(Life, AStoppedTakeOutlastsTheLeader) {
   cut_off("out1");
   const std::string id = take("cam3");
+  run(5ms);  // a cancel that follows at once may or may not be in time to withdraw it
   on(leader(), [&, via = leader()](LocalTime now) { registry(via).cancel(now, id, "ada", [](auto) {}); });
   run(50ms);
   ASSERT_EQ(state(id), closing);
+  const ProcessId old = leader();
+  sim.kill(old, true);
+  heal();
+  sim.start(old);
+  run(3s);
+  EXPECT_EQ(state(id), cancelled);
+  EXPECT_EQ(fired(), 0);
+}
+
+TEST_F(Life, SoDoesOneThatIsStoppedAtOnce) {
+  cut_off("out1");
+  const std::string id = take("cam3");
+  on(leader(), [&, via = leader()](LocalTime now) { registry(via).cancel(now, id, "ada", [](auto) {}); });
+  run(50ms);
+  ASSERT_THAT(state(id), testing::AnyOf(closing, withdrawn));
   const ProcessId old = leader();
   sim.kill(old, true);
   heal();
