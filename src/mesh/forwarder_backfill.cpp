@@ -174,9 +174,7 @@ void Forwarder::answer(LocalTime now, PortId port, Request request) {
     const std::uint32_t first = found.runs.front().first;
     const PacketRange all{first, found.runs.back().end() - first};
     // A picture is of no use in part, however low its rate.
-    // Where the link sets the pace, more would only hold up the first frames of the take's other flows.
-    const bool behind = downstreams_[port].behind.contains(request.stream);
-    const Nanos at_once = std::max(behind ? 0ns : backfill::kAtOnce + request.range.trip_ms * 1ms,
+    const Nanos at_once = std::max(backfill::kAtOnce + request.range.trip_ms * 1ms,
                                    frame_period(plant_->flows[streams_.flow(request.stream)].format.rate));
     const std::uint32_t count = request.range.repair || SABOTAGED("backfill-floods")
                                     ? all.count

@@ -108,14 +108,20 @@ void Forwarder::ask_while_behind(PortId port, Request request) {
   downstream.requests.push_front(request);
 }
 
-// By half of the backlog time, even an answer from far upstream has come.
+// By half of the backlog time, even an answer from far upstream has come. A stream that stays though it
+// leaves no room to catch up, as a forced route may, must play as well as the link allows.
 void Forwarder::end_catching_up(LocalTime now, PortId port) {
   Downstream& downstream = downstreams_[port];
-  if (!downstream.requests.empty() || !downstream.paced.empty()) return;
+  const bool idle = downstream.requests.empty() && downstream.paced.empty();
   std::erase_if(downstream.behind, [&](const auto& each) {
-    if (abs(now - each.second.since) < retention_ / 2) return false;
-    fanouts_[each.first].behind &= ~port_bit(port);
-    return true;
+    const Nanos age = abs(now - each.second.since);
+    const bool ends =
+        idle ? age >= retention_ / 2
+             : age > longest_round_trip() &&
+                   !backfill::comes_in_order(*plant_, streams_.flow(each.first), downstream.capacity,
+                                             downstream.capacity - downstream.load);
+    if (ends) fanouts_[each.first].behind &= ~port_bit(port);
+    return ends;
   });
 }
 

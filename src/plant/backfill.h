@@ -18,7 +18,7 @@ inline constexpr int kPace = 4;
 // beside it. That is for a line that only a few such sources would fill: on a wider one, flows of many link
 // offsets share the queue. A big picture may be forwarded by the kernel, which queues nothing.
 inline bool comes_in_order(const Plant& plant, FlowId flow, std::int64_t capacity, std::int64_t spare) {
-  constexpr std::int64_t kFew = 16;
+  constexpr std::int64_t kFew = 8;
   std::int64_t heaviest = 0;
   for (const FlowId each : plant.source_of(flow).flows) {
     if (plant.flows[each].format.big()) return false;

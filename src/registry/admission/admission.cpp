@@ -45,7 +45,7 @@ constexpr int kCopies = 2;
 // one in hand.
 constexpr int kFramesAwaitedInOrder = 3;
 
-// Sixteen pictures that are not big do not fill it, so nothing comes in order, and it is not worth asking.
+// Eight pictures that are not big do not fill it, so nothing comes in order, and it is not worth asking.
 constexpr std::int64_t kWideLink = 1'000'000'000;
 
 // A flow may play nearby in one plane alone. A take waits for the other, unless that follows within this
@@ -398,7 +398,7 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     const double slowness =  // the time for each second of backlog
         static_cast<double>(joining_[demand.way]) / static_cast<double>(queue.room);
     const std::optional<Nanos> in_order = wait_in_order(destination, demand.way);
-    if (!in_order) respect_guards(demand.way);
+    respect_guards(demand.way);
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
     queue.own = std::max(
         queue.own, in_order.value_or(std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0))));
