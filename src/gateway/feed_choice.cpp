@@ -1,16 +1,14 @@
 #include "gateway/feed_choice.h"
 
-#include <algorithm>
-
 #include "gateway/times.h"
 
 namespace fabric::gateway {
 namespace {
 
 // A moving picture counts first, and then each level that has its sound.
-std::pair<int, std::ptrdiff_t> worth_of(const Synchroniser::Played& played) {
+std::pair<int, std::size_t> worth_of(const Synchroniser::Played& played) {
   const int picture = !played.picture ? 0 : played.frozen ? 1 : 2;
-  return {picture, std::ranges::count_if(played.sound, [](const auto& level) { return !level.empty(); })};
+  return {picture, played.levels_fed};
 }
 
 }  // namespace

@@ -214,6 +214,10 @@ Synchroniser::Played Synchroniser::play(double now, std::int64_t samples) {
       played.faults.try_emplace(place.level, fault_of(place));
   }
   for (const auto& [level, fault] : played.faults) played.sound[level].clear();
+  for (std::size_t level = 0; level < channels_.size(); ++level) {
+    const auto is_for_it = [level](const auto& claim) { return claim.first.level == level; };
+    if (!played.faults.contains(level) && std::ranges::any_of(claims_, is_for_it)) ++played.levels_fed;
+  }
   std::erase_if(tracks_, [](const auto& each) { return each.second.sound.empty(); });
   return played;
 }

@@ -43,6 +43,7 @@ class Synchroniser {
     std::map<std::size_t, std::string> faults;  // why, by each level that has none
     bool frozen = false;                        // the next picture is overdue
     PictureData data;
+    std::size_t levels_fed = 0;  // with sound from a track; one that the feed has no track for is silent
   };
   Played play(double now, std::int64_t samples);
 

@@ -279,6 +279,15 @@ TEST(FeedChoice, TheBackupCoversAnOutageAndIsLeftOnlyOnceTheMainHasProvedItself)
   EXPECT_LE(spoilt, 2);
 }
 
+TEST(FeedChoice, AMainWithNoSoundTrackNeverTakesOverFromABackupWithOne) {
+  const Feed main(make({.seconds = 14}), {2}), backup(make({.tracks = {{300, 400}}, .seconds = 14}), {2});
+  FeedChoice choice;
+  for (std::size_t frame = 0; frame < 330; ++frame) {
+    const bool takes_backup = choice.takes_backup(main.frames[frame], backup.frames[frame], 40ms);
+    ASSERT_TRUE(frame < 50 || (takes_backup && main.frames[frame].picture)) << frame;
+  }
+}
+
 // A programme's map that lists private data on PID 0x101.
 std::vector<std::uint8_t> map_packet(std::initializer_list<std::uint8_t> descriptors) {
   const auto size = static_cast<std::uint8_t>(descriptors.size());
