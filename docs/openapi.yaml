@@ -913,7 +913,7 @@ components:
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
         users: {type: array, items: {$ref: "#/components/schemas/User"}}
         hosts: {type: string, description: "Which venues may dial in, in Base64. It holds no secret"}
-        bookings: {type: array, items: {type: object}, description: The terms of those that are still to end}
+        bookings: {type: array, items: {type: object}, description: Those that are still to end}
         panel_numbers:
           type: object
           description: Names, in the order of their numbers

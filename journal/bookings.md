@@ -73,3 +73,28 @@ Locks, absent sources, revoked and narrowed users, a claimed name, clashes, a re
 On a full link with a link offset of 400 ms, one booking followed another 640 and 720 ms late. The console was not tried.
 
 One batch of eleven plants on four CPUs lost many frames, and was repeated in smaller batches. In that batch the failed cue did not show its fault, which was not traced. It did in both later runs.
+
+## What the check changed
+
+The end had been taken for settled once it was sent, or once the timeline forecast another source. It is now judged until it has cut, and closed only on what plays.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A late take is cut | Nothing looked at the end again in the 2 s after it was sent | The leader cancels an end that would displace another's source, and sends it afresh for the other routes. If that is too late, it puts the take back |
+| A failed cue leaves the booking on air | The end was closed on `wanted_at`, which counts takes that have yet to cut | It waits until the timeline's base has left the booked flow |
+| A missed booking disconnects | The end compared only sources | With no cut at the start, it releases only what was put on during the booking, and nothing after a lock |
+| `--then` needs the booking's room | The disconnection closed the end | `then` is tried for 2 s and a link offset after it, unless the next booking has that level |
+| The end is 6 s late | A failed end rested for 5 s, as a start does | It disconnects at once |
+| `--then` is removed in silence | `route_after` reads an unknown source as none | It is `trouble`, and the end's reason |
+| A restore ends a booking | Its salvo counted as a hand's | It does not, and a route waits until the restore has cut there |
+| A restored booking is `missed` | The backup had only terms | It has each settled start. One that began and ended after the backup keeps its record, if the replica still has that |
+| A resend is rejected | The command resolved `1h` afresh | It resends with the booking's times, if the words meant those when the id was first used. After a `rebook` has moved them, it is still rejected |
+| A time of day is guessed | Only dates were checked against the clocks' changes | A coming time of day is checked with its date. No test in the repository covers this |
+| Another's salvo is cancelled | `check_cancel` asked only for the destinations | It asks for the right to override |
+| A gateway prefers a main with no sound | A level with no track is filled with silence, which counted as sound | Only levels that a track feeds count |
+
+In simulation at 25 frames/s, a take 160 ms or more before the end left the other routes' ends on their frame. At 120, 80 and 60 ms they were 40, 80 and 160 ms late, since the whole salvo is cancelled.
+The log's partial cancel would spare them, but it acts only with a node setting, and does nothing when it is near. A take that only a node could order against the end, with "cut if it still plays this", would close the last gap, at the price of a new rule in every node.
+Of 30 takes 46 to 75 ms before the end, 4 were cut, and were back 80 to 280 ms after it. On a full link, `then` came 520 ms after the end. When its source died 1.4 s before, the disconnection came 1,120 ms after, nearly all of it the second that a take has before it fails.
+
+The check's own scripts for these twelve pass on real processes, once each. Its other three finds are in [the known issues](../docs/known-issues.md#with-no-test): a take's `from` after a fallback, a gap in an SRT output, and black as a node restarts.

@@ -11,6 +11,13 @@
 namespace fabric::cli {
 namespace {
 
+// At most, from the command's reading of the time to the registry's.
+constexpr Nanos kTimeToBook = 10s;
+
+PlantTime time_in(const boost::json::value& row, std::string_view key) {
+  return PlantTime{Nanos{api::read_time_ns(key, text_of(row, key))}};
+}
+
 std::string booking_path(const std::string& name) { return "/api/v1/bookings/" + percent_encoded(name); }
 
 std::string to_the_second(const boost::json::value& row, std::string_view key) {
@@ -75,15 +82,30 @@ struct Book {
   }
 
   void add_times(Replicas& replicas, boost::json::object& terms) const {
-    std::optional<PlantTime> from;
-    if (!start.empty()) {
-      from = start == "now" ? replicas.start().time : coming_time(replicas, "--start", start);
-      terms["start"] = for_the_api(*from);
-    } else if (!kIsNew) {
-      from = PlantTime{
-          Nanos{api::read_time_ns("start", text_of(replicas.read_confirmed(booking_path(name)), "start"))}};
-    }
+    PlantTime from = replicas.start().time;
+    if (!start.empty() && start != "now") from = coming_time(replicas, "--start", start);
+    if (start.empty() && !kIsNew) from = time_in(replicas.read_confirmed(booking_path(name)), "start");
+    if (!start.empty() && !(kIsNew && start == "now")) terms["start"] = for_the_api(from);
     if (!end.empty()) terms["end"] = for_the_api(coming_time(replicas, "--end", end, from));
+  }
+
+  // A time such as "1h" means another instant when the command is run again. So a resend takes the booking's
+  // own times, wherever the words meant about those when the id was first used.
+  bool take_times_on_record(Replicas& replicas, boost::json::object& terms) const {
+    const Answer first = replicas.ask("GET", "/api/v1/salvos/" + percent_encoded(options.id));
+    const Answer booked = replicas.ask("GET", booking_path(name));
+    if (first.status >= 500 || booked.status >= 500)
+      throw Failure(Exit::unknown, "the id is on record, but could not be looked up");
+    if (text_of(first.body, "asked").empty() || text_of(booked.body, "end").empty()) return false;
+    const PlantTime asked = time_in(first.body, "asked");
+    const auto take = [&](const std::string& key, const std::string& given, PlantTime from) {
+      if (!terms.contains(key)) return;
+      const PlantTime meant = given == "now" ? from : coming_time(replicas, "--" + key, given, from);
+      if (abs(meant - time_in(booked.body, key)) <= kTimeToBook) terms[key] = text_of(booked.body, key);
+    };
+    take("start", start, asked);
+    take("end", end, time_in(booked.body, "start"));
+    return true;
   }
 
   Exit run() const {
@@ -96,8 +118,12 @@ struct Book {
     if (description) terms["description"] = *description;
     Replicas replicas(options.client);
     add_times(replicas, terms);
-    return report_salvo(ask_change(replicas, "PUT", booking_path(name), std::move(terms), options),
-                        options.client.json);
+    Answer answer = ask_change(replicas, "PUT", booking_path(name), terms, options);
+    if (text_of(answer.body, "refusal") == "id_reused" && take_times_on_record(replicas, terms)) {
+      answer = ask_change(replicas, "PUT", booking_path(name), std::move(terms), options);
+      answer.in_doubt |= answer.status >= 500;  // it is on record, whatever this replica can do now
+    }
+    return report_salvo(std::move(answer), options.client.json);
   }
 
   std::string name;

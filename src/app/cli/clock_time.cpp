@@ -112,8 +112,13 @@ PlantTime coming_time(Replicas& replicas, const std::string& option, const std::
   const PlantTime now = replicas.start().time;  // first, since the answer names the zone
   if (const auto time = read_plant_time(option, given)) return *time;
   if (const auto later = read_length(given)) return from.value_or(now) + *later;
-  if (const auto of_day = read_time_of_day(given))
-    return plant_time_zone().next_time(*of_day, from.value_or(now));
+  if (const auto of_day = read_time_of_day(given)) {
+    const PlantTime time = plant_time_zone().next_time(*of_day, from.value_or(now));
+    // It is refused as it would be with its date, if the clocks skip it or read it twice.
+    const std::string day = plant_time_zone().format("%F", time);
+    read_dated(option, fmt::format("{} {:02}:{:02}", day, *of_day / 1h, *of_day % 1h / 1min), now);
+    return time;
+  }
   if (const auto time = read_dated(option, given, now)) return *time;
   throw Failure(Exit::usage, option +
                                  " takes a date and time ('2027-03-01 23:00', 'tomorrow 14:00'), a time of "

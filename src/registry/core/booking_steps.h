@@ -11,7 +11,7 @@ namespace fabric::registry {
 // twice, whoever leads.
 std::string next_salvo_id(const pb::Booking& booking);
 
-// As the history names who asked. No client's name ends as this does.
+// As the history names who asked.
 std::string sender_for(const pb::Booking& booking);
 
 enum class BookedEdge : std::uint8_t { start, end };
@@ -30,7 +30,14 @@ class BookingSteps {
   // The take was tried and refused, for now.
   void note_refusal(BookedEdge edge, int place, const std::string& reason);
 
-  std::optional<std::string> start_to_cancel() const;  // a salvo that is to cut after the booking's end
+  // The end cannot have `then`, for that reason.
+  void note_disconnect(int place, const std::string& reason);
+
+  // Its end has gone out, so any take that is due only follows that up.
+  bool has_sent_end(int place) const { return booking.routes(place).end().state() == Step::SENT; }
+
+  // A start that is to cut after the booking's end, or an end that is to take off another's source.
+  std::optional<std::string> salvo_to_cancel() const;
   bool has_changed() const { return changed_; }
 
   pb::Booking booking;
@@ -41,12 +48,17 @@ class BookingSteps {
   Step& step_of(BookedEdge edge, int place);
   void set(Step& step, Step::State state, const std::string& reason, std::optional<PlantTime> time = {});
   void note_sent(const Record& salvo);
-  void follow(Step& step, DestinationId destination, PlantTime due);
+  void follow(BookedEdge edge, int place);
+  void follow_end_cut(int place, const SalvoResult& salvo, const RouteResult& cut);
+  bool would_displace(int place) const;
+  std::optional<RouteRequest> sequel_to_end(int place) const;
+  bool is_being_restored(DestinationId destination) const;
+  bool is_to_release(int place, std::size_t level) const;
   std::optional<RouteRequest> start_take(int place);
   std::optional<RouteRequest> end_take(int place);
   bool is_held_by_lock(Step& step, DestinationId destination, PlantTime due);
   bool was_switched_by_hand(const RouteRequest& route) const;
-  bool is_carried_on(DestinationId destination, std::size_t level, FlowId flow) const;
+  FlowId booked_next(DestinationId destination, std::size_t level) const;
 
   Context& context_;
   const UnderWay& under_way_;

@@ -84,7 +84,7 @@ void Bookkeeper::advance(const BookedLoad::Hold& hold) {
   BookingSteps steps(context_, under_way_, hold);
   steps.follow_record();
   if (steps.has_changed()) return store(steps.booking);
-  if (const auto id = steps.start_to_cancel(); id && !sent_.contains(~digest(*id)))
+  if (const auto id = steps.salvo_to_cancel(); id && !sent_.contains(~digest(*id)))
     send({.id = *id, .who = sender_for(steps.booking)}, true);
   std::optional<SalvoRequest> salvo = prepare(steps, BookedEdge::start, hold.start());
   if (!salvo) salvo = prepare(steps, BookedEdge::end, hold.end());
@@ -111,7 +111,8 @@ std::optional<SalvoRequest> Bookkeeper::prepare(BookingSteps& steps, BookedEdge 
   if (edge == BookedEdge::end && !steps.booking.then().empty() && !salvo.frame) {
     auto result = tried.routes.begin();
     for (auto& [place, take] : takes) {
-      if (result++->state == TakeState::rejected) take = route_after(context_.plant, take, "");
+      if (result++->state == TakeState::rejected && !steps.has_sent_end(place))
+        take = route_after(context_.plant, take, "");
     }
   }
   const SalvoResult first = std::exchange(tried, edge == BookedEdge::end ? attempt() : tried);
@@ -121,7 +122,7 @@ std::optional<SalvoRequest> Bookkeeper::prepare(BookingSteps& steps, BookedEdge 
       steps.note_refusal(edge, place, tried.routes[at].reason);
     } else {
       if (first.routes[at].state == TakeState::rejected)
-        steps.note_refusal(edge, place, "disconnected instead: " + first.routes[at].reason);
+        steps.note_disconnect(place, first.routes[at].reason);
       salvo.routes.push_back(std::move(take));
     }
     ++at;

@@ -148,6 +148,18 @@ void restore_routes(const Context& context, State& state, const Restored& restor
   state.restore_routes(std::move(restore), std::move(routes), restored.left, spared);
 }
 
+// One that has both begun and ended since the backup would otherwise say that it was never taken.
+Bookings with_those_over(Bookings restored, const Bookings& known, PlantTime now) {
+  const auto has_started = [](const pb::Booking::Route& route) { return is_final(route.start()); };
+  for (auto& [name, booking] : restored) {
+    const auto same = known.find(name);
+    if (same != known.end() && !is_open(*same->second) && same->second->start() == booking->start() &&
+        end_of(*booking) <= now && std::ranges::none_of(booking->routes(), has_started))
+      booking = same->second;
+  }
+  return restored;
+}
+
 void restore_locks(State& state, const Restored& restored) {
   std::vector<DestinationId> relocked;
   for (DestinationId id = 0; id < restored.routes.size(); ++id) {
@@ -314,7 +326,8 @@ log::Epoch start_epoch(Context& context, as_run::Recorder& recorder, const Resto
     const std::set<SalvoKey> spared = cancel_relayed(context, state);
     const SalvoResult salvo = salvo_of(context, state, *restored, spared);
     if (restored->library) state.restore_library(*restored->library);
-    if (restored->bookings) state.set_bookings(*restored->bookings);
+    if (restored->bookings)
+      state.set_bookings(with_those_over(*restored->bookings, *state.bookings(), context.time()));
     state.set_numbered(with_later_names(restored->numbered, *state.numbered()));
     if (restored->settings) replace_settings(context, state, *restored, salvo.time);
     restore_routes(context, state, *restored, salvo, spared);

@@ -6,6 +6,9 @@
 
 namespace fabric::registry {
 
+// Ends the name of who asked for a booking's own salvos. No client's name ends so.
+inline constexpr std::string_view kByBooking = " (booking)";
+
 struct BookingVerdict {
   SalvoResult result;   // if it is accepted, any reason is a warning
   pb::Booking booking;  // as it is then to be

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/digest.h"
+#include "registry/planning/booking_terms.h"
 
 namespace fabric::registry {
 namespace {
@@ -175,6 +176,11 @@ std::string check_cancel(const Context& context, const SalvoRequest& cancel) {
   if (std::string refusal = check_user(context, user, Verb::take); !refusal.empty()) return refusal;
   const auto salvo = context.state.history().record(digest(cancel.id));
   if (!salvo || is_own(*user, salvo->result.who)) return {};
+  // It would stop the booking for good, as `unbook` does.
+  if (const std::string& who = salvo->result.who;
+      who.ends_with(kByBooking) && !may_override(*user) &&
+      !who.ends_with(fmt::format("\" of {}{}", user->name(), kByBooking)))
+    return not_allowed(*user, "stop another's booking");
   for (const SettingPtr& setting : context.state.settings().all()) {
     if ((!is_sender(*setting) && !is_delay(*setting)) ||
         std::ranges::count(setting->values(), salvo->key, &pb::Setting::Value::salvo) == 0)

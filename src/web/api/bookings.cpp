@@ -208,15 +208,20 @@ std::vector<SeenBooking> survey_bookings(const StatusSnapshot& status) {
     SeenBooking& seen = all.emplace_back(SeenBooking{booking, stage_of(*booking, status.time())});
     if (seen.stage == BookingStage::cancelled && booking->cancelled() < booking->start()) continue;
     seen.trouble = trouble_in_routes(*booking, status.time());
-    if (seen.stage <= BookingStage::starting && !risks[name].empty())
-      seen.trouble += (seen.trouble.empty() ? "" : "; ") + risks[name];
+    const auto add = [&seen](const std::string& more) {
+      seen.trouble += (seen.trouble.empty() ? "" : "; ") + more;
+    };
+    if (seen.stage <= BookingStage::starting && !risks[name].empty()) add(risks[name]);
+    if (const std::string& then = booking->then();
+        registry::is_open(*booking) && !then.empty() && !status.plant().source_ids.contains(then))
+      add(fmt::format("the plant no longer has \"{}\", which is to follow it", then));
   }
   std::ranges::stable_sort(all, {}, [](const SeenBooking& seen) { return seen.booking->start(); });
   return all;
 }
 
-// Only the terms of those that are still to end. What became of their routes is of the log that was backed
-// up.
+// Those that are still to end. A step that is under way is of the log that was backed up, so it is left out,
+// and taken afresh after a restore.
 void back_up_bookings(JsonText& json, const registry::Bookings& bookings) {
   json.open('[');
   for (const auto& [name, booking] : bookings) {
@@ -238,7 +243,9 @@ void back_up_bookings(JsonText& json, const registry::Bookings& bookings) {
         json.open('{').key("level").text(level.level()).key("source").text(level.source());
         json.key("source_level").text(level.source_level()).key("channels").text(level.channels()).close('}');
       }
-      json.close(']').close('}');
+      json.close(']');
+      if (registry::is_final(route.start())) write_step(json.key("start"), route.start());
+      json.close('}');
     }
     json.close(']').close('}');
   }
@@ -249,6 +256,13 @@ registry::Bookings read_bookings(const boost::json::value& backed_up) {
   const auto text = [](const Field& of, std::string_view key) { return std::string(of[key].name()); };
   const auto read_route = [&](const Field& given, pb::Booking::Route& route) {
     route.set_destination(text(given, "destination"));
+    if (const auto start = given.find("start")) {
+      BookedStep& step = *route.mutable_start();
+      (*start)["state"].one_of({"cut", "left"});
+      step.set_state(text(*start, "state") == "cut" ? BookedStep::CUT : BookedStep::LEFT);
+      if (step.state() == BookedStep::CUT) step.set_time(read_time_ns("time", text(*start, "time")));
+      if (const auto reason = start->find("reason")) step.set_reason(std::string(reason->text()));
+    }
     given["levels"].require(given["levels"].array().size() <= kMaxLevels, "no longer than a destination's");
     given["levels"].each([&](const Field& each) {
       pb::Booking::Level& level = *route.add_levels();

@@ -233,8 +233,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     json.key("may_lose").open('[');
     if (plan.backup) {
       json.text(
-          "every change to routes, locks, saved salvos and settings since the backup, and every scheduled "
-          "take");
+          "every change to routes, locks, saved salvos, bookings and settings since the backup, and every "
+          "scheduled take");
       write_lifted_locks(json, plan);
       for (const std::string& loss : plan.backup->may_lose) json.text(loss);
     }

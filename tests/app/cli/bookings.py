@@ -48,6 +48,16 @@ class Bookings(WithPlant):
         period = ["--since", "yesterday 00:00", "--until", "tomorrow 00:00"]
         self.expect(0, "as-run", "mon2", *period, says='"short" of ada (booking)')
 
+    def test_a_resend_keeps_the_times_that_it_first_meant(self) -> None:
+        for place, start in enumerate([["--start", "100h"], ["--start", "now"]]):
+            asked = ["book", f"again{place}", "mon4=cam2", *start, "--id", f"again{place}", "--end"]
+            self.expect(0, *asked, "1h")
+            booked = self.booking(f"again{place}")
+            self.expect(0, *asked, "1h")
+            self.expect(4, *asked, "2h", says="already used")
+            self.assertEqual(self.booking(f"again{place}")["end"], booked["end"])
+            self.expect(0, "unbook", f"again{place}")
+
     def test_a_take_has_a_date(self) -> None:
         answer = json.loads(self.expect(0, "take", "mon3", "cam2", "--at", "tomorrow 09:30:05", "--json"))
         self.assertEqual(answer["timecode"], "09:30:05:00")

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/json/parse.hpp>
 #include <random>
 
 #include "control/digest.h"
@@ -83,6 +84,24 @@ class Bookings : public testing::Test, public Narrow {
     for (std::size_t at = records.first(); at < records.end(); ++at)
       count += records[at]->result.who.ends_with("(booking)") ? 1 : 0;
     return count;
+  }
+
+  // Its bookings go through their JSON, as a file's do.
+  registry::Restored back_up() {
+    api::JsonText json;
+    api::back_up_bookings(json, *status(follower())->contents().bookings);
+    registry::Restored backup{.bookings = api::read_bookings(boost::json::parse(json.take())),
+                              .who = "admin"};
+    on(leader(),
+       [&, id = leader()](LocalTime time) { backup.routes = registry(id).held_routes(time).routes; });
+    run(5ms);
+    return backup;
+  }
+  void restore(const registry::Restored& backup) {
+    on(leader(), [this, backup, id = leader()](LocalTime time) {
+      registry(id).start_epoch(time, &backup, [](bool) {});
+    });
+    run(6s);
   }
 
  private:
@@ -295,6 +314,137 @@ TEST_F(Bookings, ItOutlastsAPowerCutAndSaysWhatWasMissed) {
   copy.restore(pieces);
   ASSERT_EQ(copy.bookings()->size(), 2);
   EXPECT_EQ(copy.bookings()->at("late")->SerializeAsString(), seen("late").booking->SerializeAsString());
+}
+
+// The end has been sent by then. Only a take within a few frames of it may be off air for a moment.
+TEST_F(Bookings, ATakeJustBeforeTheEndIsLeftAndTheOtherRoutesEnd) {
+  for (const Nanos before :
+       {1900ms, 1000ms, 500ms, 300ms, 200ms, 160ms, 120ms, 80ms, 60ms, 40ms, 20ms, 1ms}) {
+    SCOPED_TRACE(before / 1ms);
+    const PlantTime end = in(5s);
+    accepted(booking("match", {route("mon1", "cam1"), route("mon2", "cam1")}, std::nullopt, end));
+    run_to(end - before);
+    accepted(take("mon1", "first"));
+    for (; in(0s) <= end + 2s; run(20ms)) ASSERT_TRUE(before < 300ms || playing("mon1") != "-");
+    ASSERT_EQ(playing("mon1") + playing("mon2"), "first-");
+    ASSERT_EQ(seen("match").stage, BookingStage::ended);
+    const Nanos late{seen("match").booking->routes(1).end().time() - epoch_ns(end)};
+    EXPECT_LE(late, before < 500ms ? 200ms : 0ms);
+    RecordProperty(fmt::format("take_{}", before / 1ms),
+                   fmt::format("{}; {} ms", first_route("match").end().reason(), late / 1ms));
+  }
+}
+
+// For a few milliseconds a take still gets the frame before the end, and a cancel of the end is too late.
+TEST_F(Bookings, ATakeThatTheEndCouldNotBeStoppedForIsPutBack) {
+  int put_back = 0;
+  for (Nanos before = 46ms; before < 76ms; before += 1ms) {
+    const PlantTime end = in(5s);
+    accepted(booking("match", {route("mon1", "cam1")}, std::nullopt, end));
+    run_to(end - before);
+    accepted(take("mon1", "first"));
+    run_to(end + 900ms);
+    ASSERT_EQ(playing("mon1"), "first") << before / 1ms;
+    const BookedStep step = first_route("match").end();
+    if (!step.reason().ends_with("put that back")) continue;
+    ++put_back;
+    RecordProperty(fmt::format("back_{}", before / 1ms),
+                   static_cast<int>((step.time() - epoch_ns(end)) / 1'000'000));
+  }
+  EXPECT_GT(put_back, 0);
+}
+
+TEST_F(Bookings, OneThatNeverCutTakesNothingOff) {
+  accepted(take("mon1", "cam1"));
+  accepted(lock("mon1"));
+  const PlantTime start = in(3s);
+  accepted(booking("match", {route("mon1", "cam1")}, start, start + 6s));
+  run_to(start + 1s);
+  accepted(lock("mon1", ask::Unlock{}));
+  run_to(start + 8s);
+  EXPECT_EQ(playing("mon1"), "cam1");
+  EXPECT_EQ(seen("match").stage, BookingStage::missed);
+}
+
+TEST_F(Bookings, ItEndsIfACueOnItsEndFails) {
+  empty_the_link();
+  const PlantTime end = in(7s);
+  accepted(booking("match", {route("mon1", "cam1")}, std::nullopt, end, "cam2"));
+  SalvoRequest cue = take("mon1", "first");
+  cue.frame = frame_from(end, plant.house_rate);
+  accepted(cue);
+  run_to(end - 3s);
+  sim.kill(process("in1"), true);
+  run_to(end + 5s);
+  EXPECT_EQ(playing("mon1"), "cam2");
+  EXPECT_EQ(first_route("match").end().state(), BookedStep::CUT);
+}
+
+TEST_F(Bookings, WhatFollowsGetsTheBookingsOwnRoom) {
+  const PlantTime end = in(5s);
+  accepted(booking("match", {route("mon1", "cam1")}, std::nullopt, end, "cam2"));
+  run_to(end + 2s);
+  EXPECT_EQ(playing("mon1"), "cam2");
+  EXPECT_EQ(seen("match").stage, BookingStage::ended);
+  const BookedStep step = first_route("match").end();
+  EXPECT_THAT(step.reason(), AllOf(HasSubstr("disconnected first"), HasSubstr("lacks capacity")));
+  RecordProperty("late_ms", static_cast<int>((step.time() - epoch_ns(end)) / 1'000'000));
+}
+
+TEST_F(Bookings, ItEndsPromptlyIfWhatFollowsDiesAtTheLastMoment) {
+  empty_the_link();
+  const PlantTime end = in(5s);
+  accepted(booking("match", {route("mon1", "cam1")}, std::nullopt, end, "first"));
+  run_to(end - 1400ms);
+  sim.kill(process("in1"), true);
+  run_to(end + 2s);
+  EXPECT_EQ(playing("mon1"), "-");
+  const BookedStep step = first_route("match").end();
+  EXPECT_THAT(step.reason(), HasSubstr("disconnected"));
+  RecordProperty("late_ms", static_cast<int>((step.time() - epoch_ns(end)) / 1'000'000));
+}
+
+TEST_F(Bookings, ARestoreKeepsOneOnAirAndOnRecord) {
+  const PlantTime start = in(4s);
+  accepted(booking("match", {route("mon1", "cam1")}, start, start + 15s, "first"));
+  const registry::Restored before = back_up();
+  run_to(start + 2s);
+  restore(before);
+  EXPECT_EQ(playing("mon1"), "cam1");
+  EXPECT_EQ(seen("match").stage, BookingStage::started);
+  const registry::Restored during = back_up();
+  run_to(start + 17s);
+  restore(during);
+  EXPECT_EQ(playing("mon1"), "first");
+  EXPECT_EQ(seen("match").stage, BookingStage::ended);
+  restore(before);
+  EXPECT_EQ(playing("mon1"), "-");
+  EXPECT_EQ(seen("match").stage, BookingStage::ended);
+}
+
+TEST_F(Bookings, OnlyItsOwnerOrAnOverrideCancelsItsSalvo) {
+  for (const std::string name : {"sam", "kim"}) {
+    pb::User user;
+    user.set_token_hash(hash_of_token(name));
+    accepted(by("admin", ask::Enrol{name, user.SerializeAsString()}));
+  }
+  const PlantTime start = in(4s);
+  accepted(own("sam", booking("match", {route("mon1", "cam1")}, start, start + 1h)));
+  run_to(start - 1500ms);
+  const std::string id = first_route("match").start().salvo();
+  const auto cancel_as = [&](const std::string& user) {
+    Answer answer;
+    on(leader(), [&, replica = leader()](LocalTime time) {
+      registry(replica).cancel(time, own(user, {.id = id}), [&](const Answer& given) { answer = given; });
+    });
+    run(300ms);
+    return answer;
+  };
+  EXPECT_THAT(cancel_as("kim")->reason, HasSubstr("may not stop another's booking"));
+  EXPECT_EQ(first_route("match").start().state(), BookedStep::SENT);
+  cancel_as("sam");
+  run_to(start + 1s);
+  EXPECT_EQ(playing("mon1"), "-");
 }
 
 // The leader dies around the moments at which it sends a salvo, and at which that cuts.
