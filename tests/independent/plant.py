@@ -9,7 +9,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -60,7 +60,14 @@ class Plant:
     """A replica that replaces another takes its seat, and goes by the name of the seat's first holder."""
 
     def __init__(
-        self, fabric: Path, folder: Path, base_port: int, seed: int, file: Path = PLANT_FILE, cpus: str = ""
+        self,
+        fabric: Path,
+        folder: Path,
+        base_port: int,
+        seed: int,
+        file: Path = PLANT_FILE,
+        cpus: str = "",
+        up_options: Sequence[str] = (),
     ) -> None:
         self.folder = folder
         self.text = file.read_text()
@@ -82,6 +89,7 @@ class Plant:
                 str(base_port),
                 "--seed",
                 str(seed),
+                *up_options,
             ],
         )
         listing = folder / "plant.json"

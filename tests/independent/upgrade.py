@@ -17,6 +17,7 @@ from .parts import table
 from .plant import Plant, free_ports, wait_for
 from .record import FRAME, SECOND, Json, Record, instant_of, now
 from .trials.trial import Trial
+from .upgrade_users import Secured
 
 REPLICA, *OTHER_REPLICAS = (f"room1-registry{n}" for n in (1, 2, 3))
 SALVOS = ("cut", "bad", "cancelled", "tomorrow", "fired", "through")
@@ -265,6 +266,25 @@ def check_eventful(options: argparse.Namespace, folder: Path, said: Json, result
         plant.stop()
 
 
+def write_users(options: argparse.Namespace, folder: Path) -> None:
+    """A folder with named users and invited venues, of which some are revoked."""
+    secured = Secured(options.old, folder, options.base_port)
+    try:
+        (folder / "said.json").write_text(json.dumps(secured.fill()))
+    finally:
+        kill(secured.plant)
+
+
+def check_users(options: argparse.Namespace, folder: Path, said: Json, results: dict[str, bool]) -> None:
+    secured = Secured(options.fabric, folder, options.base_port)
+    try:
+        for command, answer in secured.answers().items():
+            results[f"`{command}` is as it was"] = keeps(said["answers"][command], answer)
+        results |= secured.try_users(said["tokens"])
+    finally:
+        secured.plant.stop()
+
+
 def check_rebuild(options: argparse.Namespace, folder: Path, said: Json, results: dict[str, bool]) -> None:
     folder.mkdir()
     (folder / "plant.toml").write_text(said["backup"]["plant_file"]["toml"])
@@ -350,6 +370,7 @@ def main() -> int:
     parser.add_argument("--store", type=Path, help="only write the folder, to this new .tar.xz")
     parser.add_argument("--cue", action="store_true", help="the folder holds just a scheduled salvo")
     parser.add_argument("--eventful", action="store_true", help="it is recovered, and its file changed")
+    parser.add_argument("--users", action="store_true", help="it has named users and venues")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, default=free_ports())
     options = parser.parse_args()
@@ -362,6 +383,8 @@ def main() -> int:
             write_cue(options, folder)
         elif options.eventful:
             write_eventful(options, folder)
+        elif options.users:
+            write_users(options, folder)
         else:
             write_folder(options, folder)
         if options.store:
@@ -370,6 +393,8 @@ def main() -> int:
         said = json.loads((folder / "said.json").read_text())
         if "cue" in said:
             check_cue(options, folder, said, results)
+        elif "tokens" in said:
+            check_users(options, folder, said, results)
         elif "state" in said:
             check_eventful(options, folder, said, results)
             check_rebuild(options, Path(root, "rebuilt"), said, results)
