@@ -25,7 +25,7 @@ link = [
 source = [{ name = "cam{1..3}", node = "gallery", video = "small" }]
 destination = [{ name = "mon{1..4}", node = "gallery", video = "small", route = "cam1" }]
 """
-PEOPLE = {
+PEOPLE: dict[str, list[str]] = {
     "ada": ["--may-override"],
     "sam": ["--sources", "cam[12]", "--destinations", "mon[2-4]"],
     "gone": [],
