@@ -67,3 +67,33 @@ No node has any word of an output that a change of file drops while that node is
 The as-run log is not a plain copy of the journals, and a gap is still a time and not a missing number. Accounts, silences and rests say when nobody heard a node, which no journal knows,
 and earlier releases' files need them and the search for removals to give the same lines. So the folders grew. To shrink them, convert those files once as they open.
 A node that is cut off, and restarts under another file, drops its untold outages, since their ids no longer hold. That time is `unheard`.
+
+## An independent test
+
+A model that wrote none of this ran the trials' plant of 11 real processes, killed nodes and replicas around cuts, cues, cancels and locks, and spoilt one node's journal.
+It compared the rings with status, look-ups and the as-run log. Most cases ran once. The causes are guesses from the code, and none of the five faults has a test in CI.
+
+| | Steps | What was seen | Without the trigger |
+|---|---|---|---|
+| 1 | A node dies with a cue, and a sound journal. The replicas return from disks that lack the cue, and are recovered. The cue's frame passes. It is cancelled (504), or its output is locked. The node returns. | It starts on the cue, which had never aired, and stays on it, through the lock. The result is `resumed`. Three runs of three. [The manual](../docs/recovery.md#while-a-node-is-away) says that the take is stopped or put back. | Right if the replicas keep their disks, or the cancel and lock come before the frame. |
+| 2 | A cue airs for 2 s while the replicas are down. Its node and its source's node die. The journal has the cue and not the cut: its disk was full when the node started, or read-only, or the file is old or has a bad byte. The source returns 5 s after the node. | The node plays the earlier source for good. The look-up and the as-run log say `failed`, "so the old sources play on", of a cue that aired. | Right with a sound journal, and with none. |
+| 3 | The same, but the source stays up, and the output is locked before the node returns. The journal is full, read-only, old, truncated or gone. | The locked output starts on the earlier source. The answers say `unconfirmed`. This is `DeadNode.KnownIssue`, with no power cut and no bound on the window. | Right with a sound journal. |
+| 4 | A node starts on a full disk. A cue in its journal is then cancelled (200), and another output is switched and locked. The node restarts, and the replicas return from old disks, and are recovered. | The cancelled cue airs, the other output goes back, and its lock is gone. Every disk was behind, so P1 does not cover this. | Right with a sound journal. |
+| 5 | A node gets the journal of another plant that runs the same file. | That plant's outages enter the as-run log: a clean output is `marked` for over 5 s, on a source that it never played. No wrong source aired. | Right with its own. |
+
+**Likely causes.** In 1, `Agent::resume_from_journal` starts on a cue that is past before the registry can apply the cancel or lock that it has kept, and the cue then counts as played.
+In 2, `Journal::recall` takes a cue with no cut for one that did not air, though nothing shows that the journal was still being written at the cue's frame. In 2 to 4, a node that cannot write only logs an error, and leaves the stale file in place.
+In 5, `Journal::open` checks the file's digest, and not the life of the plant.
+
+**What held.**
+
+- With the registry up, cuts, cancels and locks came out right after a restart with a full disk, or with a journal that was old, noise, corrupt in its first entry, or another node's.
+- No stale journal aired after a restore, after a rebuild from a backup, or once a recovery had adopted the node.
+- With a sound journal, a node kept its routes and its cancel when the replicas went back. An outage while the replicas were stopped was entered after the node's restart. If the journal had lost it, that time was `unheard`.
+
+A disk that fills under a running node does no harm at first, since the node writes over zeros that it has in hand. It fails at its next start.
+The first batch ran twelve plants on four CPUs, which made outputs `degraded` and spoilt some timings. Each fault above was seen with five plants or fewer.
+Twins, hand-overs, changes of the plant file, jumps of time and real power cuts were not tried.
+
+**Format 5.** The build that released it wrote the four `format-5*` folders in `tests/independent/stored`, and was killed. Each opens whole. The eventful one gives the same as-run lines at all three replicas.
+A folder holds no keys, so CI sees only each venue's status. Once, with the old keys, a venue that had joined the old build dialled in to the new one, and another joined with the old build's invitation.
