@@ -102,8 +102,29 @@ With it, the regions in one random run could not reach each other for about 35 s
 
 Not tested: salvos of more than four routes, old or empty disks, `apply` under faults, the event stream, and named users beside faults.
 
+## What was done about them
+
+Reading the code bore out each likely cause. `tests/regions/spanning_test.cpp` has a simulated test of each.
+
+| Fault | Change | Why, and the cost |
+|---|---|---|
+| 403, yet a region cut | Any logged decision is answered for by all its parts | The home's own 403 was taken for a refusal to cancel, which has no record |
+| A limited user stopped all parts | Each part is logged with the others' destinations, and `check_stop` judges those too | Asking the home first would lose the cancel that works while the home is cut off. A user's name on the courier's stop would leave a salvo half stopped. Every region now stores every name of the salvo |
+| A lock hid a refusal | The refused region's destinations are listed as `rejected` | The others stay locked, since no region waits for another's word on a lock |
+| A resent fire lost its parts | A resend that meets a part's record is answered by a look-up at its home | Looking for the record first would miss one that the replica had yet to apply |
+| One id, two homes | A look-up and an undo wait for every region | A silent region now delays them, by 1 s for each of its replicas at first and then by 1 s. A cancel still waits only for the home that it finds first |
+| Two copies of a name | A save that names no region gets 409 if another region keeps the name, and its keeper does not | Moving it takes two logs, and could delete a region's own salvo of that name. A region that cannot be reached is passed over, after the same wait |
+| The storm | A courier has at most 16 errands under way to a region: stops first, then the latest | At 90 ms there and back that is about 180 a second. The replica that answers the client tells the regions itself, with no such bound |
+
+Two are open, each with a test that is expected to fail.
+
+- **A silent region's replicas are still asked in turn.** Asking all at once would have a first sending answered as `resent`, and `Envoy` has no timer by which to ask the others later.
+- **A part does not know that another overrides a lock,** so it lets a user cancel who has no right to override. A vote would have to say which routes do.
+
+A drill's limits on `across` were dropped in silence on real processes, where nothing delays HTTP between regions. Such a run is now `inconclusive`, and says why.
+
 ## Limits
 
 - A region that loses its leader between its vote and its part cuts late, as the record says.
 - A vote's hold on capacity, and its delay of locks, end after 3.4 s and 0.6 s. A part that comes later may be refused, though the salvo required all and the others have cut. The answer then says which region refused it.
-- A look-up or cancel still goes to every region, since nothing in an id says where it is. It waits for no other once one has named the home.
+- A look-up or cancel still goes to every region, since nothing in an id says where it is. A cancel waits for no other once one has named the home.

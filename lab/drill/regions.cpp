@@ -148,8 +148,15 @@ boost::json::object run_regions_drill(std::span<const Plant> regions, const Dril
 
   boost::json::object found = across->report();
   std::vector<Limit> limits;
-  if (!real) std::ranges::copy_if(drill.limits, std::back_inserter(limits), is_across);
-  check_limits(limits, boost::json::object{{"across", found}}, found);
+  std::ranges::copy_if(drill.limits, std::back_inserter(limits), is_across);
+  if (!real) {
+    check_limits(limits, boost::json::object{{"across", found}}, found);
+  } else if (!limits.empty()) {
+    found["doubts"] = boost::json::array{
+        "the limits on `across` were not checked, since only a simulation "
+        "delays requests between regions"};
+    if (all["outcome"] == "passed") all["outcome"] = "inconclusive";
+  }
   for (const auto& violation : found.at("violations").as_array()) {
     all["violations"].as_array().push_back(violation);
     all["outcome"] = "failed";

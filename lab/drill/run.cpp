@@ -327,8 +327,9 @@ std::string summarise_floors(const boost::json::value& over) {
 std::string summarise_across(boost::json::object across) {
   const boost::json::array violations = across.at("violations").as_array();
   across.erase("violations");
+  const char* unbroken = across.contains("doubts") ? "INCONCLUSIVE" : "passed";
   std::string text =
-      fmt::format("across regions: {}\n  {}\n", violations.empty() ? "passed" : "FAILED", serialize(across));
+      fmt::format("across regions: {}\n  {}\n", violations.empty() ? unbroken : "FAILED", serialize(across));
   for (std::size_t i = 0; i < std::min(violations.size(), kViolationsShown); ++i)
     text += "  " + describe_violation(violations[i]) + "\n";
   return text;

@@ -32,7 +32,8 @@ class Running : public testing::Test {
   void build(const Edits& edits = {}) {
     for (const char* region : {"east", "west", "north"}) {
       const auto start = [this](const Plant& plant, ProcessId id, Io& io, LocalTime now,
-                                const RoleOptions& options) {
+                                RoleOptions options) {
+        if (tap_) tap_(options.other_regions);
         RunningRole role = start_role(plant, id, io, now, options);
         stations_[plant.processes[id].name] = {&dynamic_cast<Station&>(*role.machine), &io};
         return role;
@@ -138,6 +139,7 @@ class Running : public testing::Test {
            io->true_time(reading).time_since_epoch();
   }
 
+  std::function<void(regions::Transport&)> tap_;  // as each starts
   std::deque<Plant> plants_;
   Federation federation_;
   std::deque<Simulation> worlds_;

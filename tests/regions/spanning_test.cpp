@@ -1,4 +1,8 @@
 // Salvos across regions, and one plant to operate. The drills `three-hubs-across*` judge them by the outputs.
+#include <boost/algorithm/hex.hpp>
+
+#include "control/users.h"
+#include "tests/known_issue.h"
 #include "tests/regions/running.h"
 
 namespace fabric::lab {
@@ -23,6 +27,28 @@ class Across : public Running {
             "/api/v1/locks",
             fmt::format(R"({{"destinations": [{}], "reason": "on air"}})", destinations),
             {{"from", "bo"}}};
+  }
+
+  static web::Request saving(web::Request salvo) {
+    return {"PUT", "/api/v1/saved/wall", std::move(salvo.body)};
+  }
+
+  // Sam may switch only what fits that pattern.
+  void enrol_sam(const char* destinations) {
+    const std::string body = fmt::format(R"({{"token_sha256": "{}", "destinations": ["{}"]}})",
+                                         boost::algorithm::hex_lower(hash_of_token("sam")), destinations);
+    const Answer enrolled = ask("east-reg1", {"PUT", "/api/v1/admin/users/sam", body});
+    ASSERT_LT(enrolled.status, 300) << enrolled.body;
+    run(1s);
+  }
+
+  static web::Request by_sam(web::Request request) {
+    const auto sam = std::make_shared<pb::User>();
+    sam->set_name("sam");
+    sam->set_token_hash(hash_of_token("sam"));
+    request.rank = "operator";
+    request.user = sam;
+    return request;
   }
 
   std::string cue_in(Nanos time, const char* require = "any") const {
@@ -339,6 +365,145 @@ TEST_F(Across, LocksDelaysAndLogsAreOnePlants) {
   EXPECT_EQ(ask("east-reg1", lock(R"("west-mon3", "north-mon3")")).status, 504);
   run(20s);
   EXPECT_FALSE(ask("east-reg1", {"GET", "/api/v1/locks"}).headers.contains("fabric-unreached"));
+}
+
+TEST_F(Across, AUserWhoMayTakeNoneOfTheHomesRoutesIsToldOfTheOthers) {
+  play();
+  enrol_sam("west-*");
+  const web::Request request = by_sam(salvo("a", 2, "", {"east", "west"}));
+  for (const int status : {201, 200}) {
+    const Answer taken = ask("west-reg1", request);
+    ASSERT_EQ(taken.status, status) << taken.body;
+    EXPECT_THAT(taken.text("/routes/0/reason"), HasSubstr("sam may not switch"));
+    EXPECT_EQ(taken.body.at("rejected"), 1);
+    EXPECT_EQ(taken.text("/routes/1/destination"), "west-mon1");
+  }
+  EXPECT_EQ(ask("west-reg1", by_sam(salvo("all", 3, kAll))).status, 403);
+  ASSERT_EQ(ask("west-reg1", by_sam(salvo("own", 4, cue_in(2s)))).status, 201);
+  EXPECT_EQ(ask("west-reg1", by_sam({"DELETE", "/api/v1/salvos/own"})).status, 200);
+  run(3s);
+  EXPECT_EQ(cameras(), "121");
+}
+
+TEST_F(Across, AUserStopsAnothersCueOnlyWithTheRightToAllOfIt) {
+  play();
+  int camera = 1;
+  for (const std::string region : {"east", "west"}) {  // the home, and another
+    enrol_sam((region + "-*").c_str());
+    ASSERT_EQ(ask("west-reg1", salvo(region, ++camera, cue_in(5s, "all"))).status, 201);
+    const web::Request cancel{"DELETE", "/api/v1/salvos/" + region};
+    for (const web::Request& request :
+         {cancel, in(region.c_str(), cancel), lock(fmt::format(R"("{}-mon1")", region).c_str())}) {
+      const Answer refused = ask("west-reg2", by_sam(request));
+      EXPECT_EQ(refused.status, 403) << refused.body;
+      EXPECT_THAT(refused.text("/reason"), HasSubstr("sam may not switch"));
+    }
+    run(6s);
+    EXPECT_EQ(cameras(), std::string(3, static_cast<char>('0' + camera)));
+  }
+  enrol_sam("*-mon1");
+  ASSERT_EQ(ask("west-reg1", salvo("cue", 5, cue_in(2s, "all"))).status, 201);
+  EXPECT_EQ(ask("west-reg2", by_sam({"DELETE", "/api/v1/salvos/cue"})).status, 200);
+  run(3s);
+  EXPECT_EQ(cameras(), "333");
+}
+
+TEST_F(Across, ALockListsWhatARegionHasRefused) {
+  play();
+  enrol_sam("west-mon1");
+  const Answer locked = ask("west-reg1", by_sam(lock(R"("west-mon1", "east-mon2")")));
+  ASSERT_EQ(locked.body.at("rejected"), 1) << locked.body;
+  EXPECT_EQ(locked.text("/routes/0/destination"), "east-mon2");
+  EXPECT_THAT(locked.text("/routes/0/reason"), HasSubstr("sam may not switch"));
+  EXPECT_EQ(locked.text("/routes/1/destination"), "west-mon1");
+}
+
+TEST_F(Across, AResentFireIsAnsweredForWholeWhateverIsSavedNow) {
+  play();
+  ASSERT_EQ(ask("east-reg1", saving(salvo("saving", 4))).status, 201);
+  const web::Request fire = in("east", {"POST", "/api/v1/saved/wall/fire", R"({"id": "fired"})"});
+  worlds_[0].at(worlds_[0].now() + 60ms, [&] { cut_off(2, 6s); });
+  ASSERT_EQ(ask("east-reg1", fire).status, 504);
+  ASSERT_LT(ask("east-reg1", in("east", {"DELETE", "/api/v1/saved/wall"})).status, 300);
+  EXPECT_EQ(ask("east-reg2", fire).text("/outcome"), "unknown");
+  run(8s);
+  ASSERT_EQ(ask("east-reg1", saving(salvo("again", 5, "", {"east"}))).status, 201);
+  const Answer resent = ask("west-reg1", fire);
+  EXPECT_EQ(resent.status, 200);
+  EXPECT_EQ(resent.body.at("resent"), true);
+  EXPECT_EQ(resent.body.at("routes").as_array().size(), 3) << resent.body;
+  EXPECT_EQ(cameras(), "444");
+}
+
+TEST_F(Across, AnIdWithTwoHomesIsNeitherLookedUpNorUndone) {
+  play();
+  ASSERT_EQ(ask("west-reg1", salvo("b", 2, "", {"west", "north"})).status, 201);
+  ASSERT_EQ(ask("east-reg1", salvo("b", 3, "", {"east", "west"})).status, 201);
+  run(1s);
+  for (const char* via : {"east-reg1", "west-reg1", "north-reg"}) {
+    EXPECT_EQ(look_up("b", via).status, 409);
+    EXPECT_EQ(ask(via, {"POST", "/api/v1/undo", R"({"salvo": "b"})"}).status, 409);
+  }
+}
+
+TEST_F(Across, ASaveLeavesNoOldCopyInAnotherRegion) {
+  play();
+  ASSERT_EQ(ask("west-reg1", saving(salvo("first", 4))).status, 201);
+  const web::Request moved = saving(salvo("second", 5, "", {"west", "north"}));
+  const Answer refused = ask("west-reg1", moved);
+  EXPECT_EQ(refused.status, 409);
+  EXPECT_THAT(refused.text("/error"), HasSubstr(R"(kept by the region "east")"));
+  EXPECT_EQ(ask("west-reg1", {"GET", "/api/v1/saved/wall"}).text("/region"), "east");
+  ASSERT_LT(ask("west-reg1", in("east", {"DELETE", "/api/v1/saved/wall"})).status, 300);
+  EXPECT_EQ(ask("west-reg1", moved).status, 201);
+}
+
+TEST_F(Across, ARestartedHomeRepeatsItsDecisionsAFewAtATime) {
+  struct Count {
+    int sent = 0;
+    int under_way = 0;
+    int most = 0;
+  };
+  const auto count = std::make_shared<Count>();
+  play();
+  constexpr int kSalvos = 60;
+  for (int i = 0; i < kSalvos; ++i)
+    ASSERT_EQ(ask("east-reg1", salvo(std::to_string(i), i % 2 + 1, "", {"east", "north"})).status, 201);
+  tap_ = [count](regions::Transport& transport) {
+    transport.send = [count, send = transport.send](auto region, auto replica, const web::Request& request,
+                                                    auto silence, regions::Transport::Done done) {
+      ++count->sent;
+      count->most = std::max(count->most, ++count->under_way);
+      send(region, replica, request, silence, [count, done = std::move(done)](http::Result result) {
+        --count->under_way;
+        done(std::move(result));
+      });
+    };
+  };
+  for (const ProcessId id : plants_[0].replicas) worlds_[0].kill(id, false);
+  for (const ProcessId id : plants_[0].replicas) worlds_[0].start(id);
+  run(6s);
+  EXPECT_GE(count->sent, kSalvos);
+  EXPECT_LE(count->most, 3 * 16);
+  EXPECT_EQ(count->under_way, 0);
+}
+
+TEST_F(Across, KnownIssueAnOverrideElsewhereIsCancelled) {
+  const test::KnownIssue issue("the override was stopped");
+  play();
+  enrol_sam("*");
+  ask("east-reg1", lock(R"("north-mon1")"));
+  ask("east-reg1", salvo("cue", 2, cue_in(2s) + R"("override": true,)"));
+  ask("west-reg1", by_sam({"DELETE", "/api/v1/salvos/cue"}));
+  run(3s);
+  EXPECT_NE(cameras(), "111") << "the override was stopped";
+}
+
+TEST_F(Across, KnownIssueASilentRegionsReplicasAreAskedInTurn) {
+  const test::KnownIssue issue("the answer was slow");
+  play();
+  cut_off(0, 20s);
+  EXPECT_LT(take("west-reg1", "east-mon1", "east-cam2").took, 5s) << "the answer was slow";
 }
 
 TEST_F(Across, AMessageThatNoReplicaSentIsRefused) {

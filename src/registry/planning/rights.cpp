@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "control/digest.h"
+#include "control/span.pb.h"
+#include "plant/region.h"
 
 namespace fabric::registry {
 namespace {
@@ -72,6 +74,18 @@ std::string check_setting_key(const pb::User& user, const std::string& key) {
       user, key.starts_with(delay) ? key.substr(delay.size()) : std::string(setting_key::owner(key)));
 }
 
+// One region's part of a salvo takes the others with it, and they stop in no user's name.
+std::string check_other_parts(const Plant& plant, const pb::User& user, const pb::Span& span) {
+  for (const pb::Span::Part& part : span.parts()) {
+    if (!plant.region || part.region() == plant.region->name() || !part.left_out().empty()) continue;
+    for (const pb::Span::Route& route : part.routes()) {
+      if (!route.refusal().empty()) continue;
+      if (std::string refusal = check_may_switch(user, route.destination()); !refusal.empty()) return refusal;
+    }
+  }
+  return {};
+}
+
 // To stop a salvo is to decide what each of its destinations plays.
 std::string check_stop(const Context& context, const pb::User& user, const Record& salvo) {
   if (is_own(user, salvo.result.who)) return {};
@@ -82,7 +96,9 @@ std::string check_stop(const Context& context, const pb::User& user, const Recor
       return fmt::format("{}, which is in salvo \"{}\"", refusal, salvo.result.id);
     if (route.locked && !may_override(user)) return not_allowed(user, "stop a take that overrides a lock");
   }
-  return {};
+  const std::string refusal =
+      salvo.result.span ? check_other_parts(context.plant, user, *salvo.result.span) : "";
+  return refusal.empty() ? "" : fmt::format("{}, which is in salvo \"{}\"", refusal, salvo.result.id);
 }
 
 // A lock cancels the whole of an all-or-nothing cue that it meets.

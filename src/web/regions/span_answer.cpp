@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/users.h"
+
 namespace fabric::regions {
 namespace {
 
@@ -109,6 +111,7 @@ web::Response join_parts(const SalvoResult& decision, const Answers& answers, ap
                          const Plant& plant) {
   const pb::Span& span = *decision.span;
   const bool cancels = verb == api::SalvoVerb::cancel;
+  const int refused = cancels ? 409 : verb == api::SalvoVerb::submit && is_forbidden(decision) ? 403 : 200;
   SalvoResult heading = heading_of(decision.span, plant);
   heading.resent = decision.resent;
   if (span.undo()) heading.subject = decision.subject;
@@ -117,7 +120,7 @@ web::Response join_parts(const SalvoResult& decision, const Answers& answers, ap
     refuse(heading, cancels ? decision.reason : span.refusal());
     for (const pb::Span::Part& part : span.parts())
       routes.add(part, "rejected", part.left_out().empty() ? heading.reason : part.left_out());
-    return routes.write(heading, cancels ? 409 : 200, plant);
+    return routes.write(heading, refused, plant);
   }
 
   Tally tally;
@@ -136,7 +139,7 @@ web::Response join_parts(const SalvoResult& decision, const Answers& answers, ap
     status = 409;
   } else if (!tally.has_accepted) {
     refuse(heading, tally.refusal);
-    status = cancels ? 409 : 200;
+    status = refused;
   }
   return routes.write(heading, status, plant);
 }

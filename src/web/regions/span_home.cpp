@@ -154,7 +154,8 @@ void Home::ask_parts(const Record& record, bool is_stopped, const pb::Span& mess
                      const Respond& respond) {
   const std::shared_ptr<Member>& member = member_;
   web::Response own = write_salvo(*record, verb, *member->front.names);
-  if (!record->span || record->span->parts().empty() || own.status == 403) return respond(std::move(own));
+  // A decision is answered for whole, whatever became of the home's own part: the others may cut without it.
+  if (!record->span || record->span->step() != pb::Span::DECIDE) return respond(std::move(own));
   const pb::Span& span = *record->span;
   const Note note = gather(span.parts_size(), [member, record, verb, respond](const Answers& answers) {
     respond(join_parts(*record, answers, verb, member->plant()));

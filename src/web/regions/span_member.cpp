@@ -38,6 +38,16 @@ pb::Span message_for(const pb::Span& whole, pb::Span::Step step, const pb::Span:
   if (part == nullptr) return message;
   *message.add_parts() = *part;
   message.set_since(part->since());
+  if (step != pb::Span::TELL && step != pb::Span::STOP) return message;
+  // Whoever stops one part stops them all, so each region must know what the others switch.
+  for (const pb::Span::Part& other : whole.parts()) {
+    if (other.region() == part->region() || !other.left_out().empty()) continue;
+    pb::Span::Part& outline = *message.add_parts();
+    outline.set_region(other.region());
+    for (const pb::Span::Route& route : other.routes()) {
+      if (route.refusal().empty()) outline.add_routes()->set_destination(route.destination());
+    }
+  }
   return message;
 }
 
@@ -87,7 +97,7 @@ SalvoRequest Member::request_of(const pb::Span& message) const {
   pb::Span kept = message;
   kept.clear_cancellers_token();
   if (message.step() != pb::Span::DECIDE) {
-    kept.clear_parts();
+    if (!kept.parts().empty()) kept.mutable_parts()->DeleteSubrange(0, 1);  // the record has its routes
     kept.clear_token_hash();
   }
   request.span = std::make_shared<const pb::Span>(std::move(kept));

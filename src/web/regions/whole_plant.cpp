@@ -59,6 +59,22 @@ std::string home_in(const http::Result& answer) {
              : "";
 }
 
+// A region that refuses the whole of its share of an edit lists no routes, and the others' would hide that.
+http::Result with_refused(http::Result answer, const json::array& destinations) {
+  if (!answer.response || answer.response->status >= 500) return answer;
+  const json::object body = object_in(answer.response->body);
+  if (text_at(body, "outcome") != "rejected" || !array_at(body, "routes").empty()) return answer;
+  json::array routes;
+  for (const json::value& name : destinations) {
+    routes.push_back(json::object{{"destination", name},
+                                  {"state", "rejected"},
+                                  {"frame", nullptr},
+                                  {"reason", text_at(body, "reason")}});
+  }
+  answer.response = with_routes(*std::move(answer.response), routes);
+  return answer;
+}
+
 void or_refuse(const web::Reply& reply, const std::function<void()>& act) try {
   act();
 } catch (const BadRequest& error) {
@@ -100,7 +116,13 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     for (RegionNumber region = 0; region < plant_.region->all.size(); ++region) {
       body["destinations"] = parts[region];
       request.body = json::serialize(body);
-      parts[region].empty() ? note(region, {}) : relay.ask(region, request, std::bind_front(note, region));
+      if (parts[region].empty()) {
+        note(region, {});
+        continue;
+      }
+      relay.ask(region, request, [note, region, own = parts[region]](http::Result answer) {
+        note(region, with_refused(std::move(answer), own));
+      });
     }
   }
 
@@ -195,7 +217,7 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     const auto library = registry_.library();
     const pb::Saved* saved = library->find(call.arguments.at("name"));
     if (saved == nullptr || regions_of(object_in("{\"routes\":" + saved->routes() + "}")).size() <= 1)
-      return relay.answer_here(call.request, reply);
+      return fire_within(call, reply);
     relay.ask(plant_.region->number, read_of(call.request, "saved", saved->name()),
               [self = shared_from_this(), call, reply](const http::Result& result) {
                 const web::Response& latest = *result.response;
@@ -203,7 +225,7 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
                 if (header_of(latest.headers, "fabric-confirmed") == "false")
                   return reply(web::Ready{without_outcome(text_at(object_in(call.request.body), "id"), false,
                                                           "this replica has no quorum")});
-                if (self->regions_of(body).size() <= 1) return self->relay.answer_here(call.request, reply);
+                if (self->regions_of(body).size() <= 1) return self->fire_within(call, reply);
                 or_refuse(reply, [&] { self->spanning_->fire(call, body, responding(reply)); });
               });
   }
@@ -254,6 +276,26 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     return regions;
   }
 
+  // A resend is of the salvo that its id fired, which may have spanned regions, whatever is saved now.
+  void fire_within(const Call& call, const web::Reply& reply) {
+    relay.ask(plant_.region->number, call.request,
+              [self = shared_from_this(), call, reply](http::Result own) {
+                const std::string home = header_of(own.response->headers, api::kHomeHeader);
+                const json::object part = object_in(home.empty() ? "" : own.response->body);
+                if (!part.contains("resent")) return reply(web::Ready{*std::move(own.response)});
+                Call look_up = call;
+                const std::string id = look_up.arguments["id"] = text_at(part, "id");
+                self->spanning_->ask_home(home, look_up, std::nullopt, [home, id, reply](http::Result whole) {
+                  json::object body = object_in(whole.response ? whole.response->body : "");
+                  if (!body.contains("home"))
+                    return reply(web::Ready{without_outcome(id, true, out_of_reach(home, whole))});
+                  body["resent"] = true;
+                  whole.response->body = json::serialize(body);
+                  reply(web::Ready{as_answered(*std::move(whole.response))});
+                });
+              });
+  }
+
   // Rows that have waited for another region's silence might say `live` of what no longer is, so they are
   // read again. `earlier` is empty the first time.
   void ask_others(const web::Request& request, const Answers& earlier,
@@ -278,31 +320,39 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     });
   }
 
-  // Once any region says that the salvo has a home, that answers for it, and no other region is waited for.
+  // Once any region says that the salvo has a home, that answers for it. A cancel then waits for no other
+  // region. A look-up does, since another may have a second salvo with the id.
   void seek(const Call& call, std::optional<PlantTime> cancelled, const web::Reply& reply) {
     struct Search {
       std::mutex mutex;
-      bool has_home = false;
-      std::optional<std::string> silent_home;  // why
+      std::string home;
+      std::optional<http::Result> whole;  // the home's answer
       std::optional<Answers> answers;
+      bool is_over = false;
     };
     const auto search = std::make_shared<Search>();
-    const auto conclude = [&plant = plant_, call, reply, search](const std::function<void()>& change) {
+    const auto conclude = [&plant = plant_, call, cancelled, reply,
+                           search](const std::function<void()>& change) {
       std::unique_lock lock(search->mutex);
       change();
-      if (!search->answers || (search->has_home && !search->silent_home)) return;
+      const std::optional<http::Result> whole = search->whole;
+      const bool is_told = whole && whole->response && object_in(whole->response->body).contains("home");
+      const bool is_known = (is_told && cancelled) || (search->answers && (whole || search->home.empty()));
+      if (!is_known || std::exchange(search->is_over, true)) return;
       lock.unlock();
-      web::Response own = (*search->answers)[plant.region->number].response.value_or(web::Response{});
-      if (search->silent_home) {
+      if (is_told && cancelled) return reply(web::Ready{as_answered(*whole->response)});
+      web::Response joined = join_salvos(plant, call, *search->answers);
+      if (!cancelled && joined.status == 409) return reply(web::Ready{std::move(joined)});
+      if (is_told) return reply(web::Ready{as_answered(*whole->response)});
+      if (whole) {
         const std::string doubt =
             fmt::format("{}, and it is the salvo's home. To ask one region about its part, {}",
-                        *search->silent_home, kNameIt);
-        const json::array known =
-            array_at(object_in(join_salvos(plant, call, *search->answers).body), "routes");
-        return reply(web::Ready{with_routes(without_outcome(call.arguments.at("id"), true, doubt), known)});
+                        out_of_reach(search->home, *whole), kNameIt);
+        return reply(web::Ready{with_routes(without_outcome(call.arguments.at("id"), true, doubt),
+                                            array_at(object_in(joined.body), "routes"))});
       }
-      reply(web::Ready{own.again || own.status == 400 ? std::move(own)
-                                                      : join_salvos(plant, call, *search->answers)});
+      web::Response own = (*search->answers)[plant.region->number].response.value_or(web::Response{});
+      reply(web::Ready{own.again || own.status == 400 ? std::move(own) : std::move(joined)});
     };
     const Note note = gather(plant_.region->all.size(), [=, self = shared_from_this()](Answers answers) {
       conclude([&] { search->answers = std::move(answers); });
@@ -310,14 +360,13 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     relay.ask_all(call.request, [=, self = shared_from_this()](RegionNumber region, http::Result result) {
       std::unique_lock lock(search->mutex);
       const std::string home = home_in(result);
-      const bool is_first = !home.empty() && !std::exchange(search->has_home, true);
+      const bool is_first = !home.empty() && search->home.empty();
+      if (is_first) search->home = home;
       lock.unlock();
       note(region, std::move(result));
       if (!is_first) return;
       self->spanning_->ask_home(home, call, cancelled, [=](http::Result whole) {
-        if (whole.response && object_in(whole.response->body).contains("home"))
-          return reply(web::Ready{as_answered(*std::move(whole.response))});
-        conclude([&] { search->silent_home = out_of_reach(home, whole); });
+        conclude([&] { search->whole = std::move(whole); });
       });
     });
   }
@@ -328,7 +377,8 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
     const auto done = [self = shared_from_this(), reply, use = std::move(use)](const Answers& answers) {
       const auto part =
           std::ranges::find_if(answers, [](const auto& each) { return !home_in(each).empty(); });
-      web::Response found = part != answers.end() ? *part->response : join_one(self->plant_, {}, answers);
+      web::Response found = join_one(self->plant_, {}, answers);
+      if (part != answers.end() && found.status != 409) found = *part->response;
       if (found.status != 200) return reply(web::Ready{std::move(found)});
       if (const std::string unreached = header_of(found.headers, kUnreachedHeader); !unreached.empty()) {
         return reply(web::Ready{http::error_response(
@@ -339,21 +389,42 @@ class WholePlant : public std::enable_shared_from_this<WholePlant> {
         use(self->relay.number_of(header_of(found.headers, kRegionHeader)), object_in(found.body));
       });
     };
-    relay.ask_all(read, gather(plant_.region->all.size(), done,
-                               [](const auto& each) { return !home_in(each).empty(); }));
+    relay.ask_all(read, gather(plant_.region->all.size(), done));
   }
 
   void save_in(RegionNumber keeper, const std::set<RegionNumber>& regions, const Call& call,
                const web::Reply& reply) {
-    if (regions.size() <= 1) return relay.pass_to(keeper, call.request, reply);
+    if (regions.size() <= 1) return keep(keeper, call, reply);
     if (!object_in(call.request.body).contains("routes"))
       throw BadRequest(R"(a salvo across regions is saved by its "routes", and not as "current")");
-    spanning_->check(call, [self = shared_from_this(), keeper, request = call.request,
-                            reply](web::Response refusal) mutable {
-      if (refusal.status != 200) return reply(web::Ready{std::move(refusal)});
-      request.headers[api::kCheckedHeader] = "true";
-      self->relay.pass_to(keeper, std::move(request), reply);
-    });
+    spanning_->check(
+        call, [self = shared_from_this(), keeper, checked = call, reply](web::Response refusal) mutable {
+          if (refusal.status != 200) return reply(web::Ready{std::move(refusal)});
+          checked.request.headers[api::kCheckedHeader] = "true";
+          self->keep(keeper, checked, reply);
+        });
+  }
+
+  // A save replaces only its keeper's copy. One in another region would stay, and could still be fired.
+  void keep(RegionNumber keeper, const Call& save, const web::Reply& reply) {
+    if (const std::string named = header_of(save.request.headers, kRegionHeader);
+        !named.empty() && named != kEveryRegion)
+      return relay.pass_to(keeper, save.request, reply);
+    const auto done = [self = shared_from_this(), keeper, save, reply](const Answers& copies) {
+      const auto has_one = [](const http::Result& each) {
+        return each.response && each.response->status == 200;
+      };
+      const auto other = std::ranges::find_if(copies, has_one);
+      if (other == copies.end() || has_one(copies[keeper]))
+        return self->relay.pass_to(keeper, save.request, reply);
+      reply(web::Ready{http::error_response(
+          409, fmt::format(R"("{}" is kept by the region "{}", and these routes would be kept by "{}". )"
+                           "Delete it there first. To have one in each, {}",
+                           save.arguments.at("name"), self->relay.name_of(other - copies.begin()),
+                           self->relay.name_of(keeper), kNameIt))});
+    };
+    relay.ask_all(read_of(save.request, "saved", save.arguments.at("name")),
+                  gather(plant_.region->all.size(), done));
   }
 
   const Plant& plant_ = relay.plant;
