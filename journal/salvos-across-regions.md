@@ -116,6 +116,9 @@ Reading the code bore out each likely cause. `tests/regions/spanning_test.cpp` h
 | Two copies of a name | A save that names no region gets 409 if another region keeps the name, and its keeper does not | Moving it takes two logs, and could delete a region's own salvo of that name. A region that cannot be reached is passed over, after the same wait |
 | The storm | A courier has at most 16 errands under way to a region: stops first, then the latest | At 90 ms there and back that is about 180 a second. The replica that answers the client tells the regions itself, with no such bound |
 
+On real processes the check's scripts for the first six faults now pass, but for the save's, which expects the old copy to be replaced and gets the 409.
+In one run of the storm's, the restart after 180 salvos made 410 connections at first and at most 11 a second after, and no salvo was refused. The random runs were not repeated.
+
 Two are open, each with a test that is expected to fail.
 
 - **A silent region's replicas are still asked in turn.** Asking all at once would have a first sending answered as `resent`, and `Envoy` has no timer by which to ask the others later.
