@@ -12,6 +12,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Being ready at the frame: stalls, loss, backfill and floods](ready-at-the-frame.md), with [`first-packets`](../experiments/first-packets)
 - [Trunks, joins and backfill](trunks.md)
 - [Backfill from far venues](far-backfill.md)
+- [Where the time goes, with twins](where-the-time-goes-3.md)
 - [Cold takes on narrow lines](narrow-lines.md)
 - [Regions on separate machines](regions-on-machines.md)
 - [Slots, in place of one tick for the plant](slots.md), with [`slots`](../experiments/slots)

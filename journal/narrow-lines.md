@@ -34,7 +34,9 @@ That is 2.6 frames over the floor. A take that comes within a few frames of the 
 ## Wrong guesses
 
 - **That it should apply to any link that is short of room.** On `full-far-venues`, where dozens of flows with several link offsets fill a link, it marked 63 frames and split a salvo. That was not traced.
-  A flow that starts late never catches up on a link with nothing to spare, which may be the cause. So it is kept to lines that sixteen such pictures would fill, with a quarter of one to spare.
+  A flow that starts late never catches up on a link with nothing to spare, which may be the cause. So it is kept to lines that eight such pictures would fill, and the planner counts on it only with a quarter of one to spare.
+  At sixteen, a salvo of two cameras missed its frame when one of ten more came at the same moment and filled the line (`FullLinks`). That was not traced either, and may happen on a narrower line.
+- **That a stream could stay behind for as long as it needed.** On an overbooked link it never caught up, and played nothing. It now goes live after twice the backlog time.
 - **That the forwarder's count of bytes was near enough.** Filling a line of 20 Mbit/s by that count left no room for headers, clocks and control. The line's queue overflowed, each loss was asked for three times and each answer repeated twice, and so it stayed full for seconds.
   Backfill now leaves a twentieth and 1 Mbit/s, or half of the spare if that is less.
 
@@ -61,3 +63,22 @@ A model that wrote none of this ran the drill on real processes, and then 14 col
 
 So the median of 2.7 frames over the floor holds on real processes. No frame was marked, but the first run at 1 s had 14 late ones.
 **An output that needs older frames of a flow that its node already has does not gain.** That backfill probably has only the spare capacity, and its forecast is too hopeful. This was not traced.
+
+## Affiliates
+
+`plants/affiliates.toml` departs from its description in two ways. Sound is never compressed, and eight channels alone are 6 Mbit/s, so a station takes one pair of a feed's four. And the stations have no slate, and no NAT: a change of address is an outage of 0.2 s.
+
+These runs are simulated, with 20 stations for 40 s, a salvo every 2 s, and a tenth of the lines down or congested, which is five times the drill's share. Each cell has seeds 1 and 2.
+
+| | Frames marked, of 100,000 | Salvos failed, of 20 |
+|---|---|---|
+| in order | 886; not run | 9; not run |
+| and a repair is answered once in a round trip | 325; 528 | 8; 11 |
+| and a join that does not fit starves itself | 131; 446 | 6; 12 |
+
+With no line down or congested, and 10 stations, none of 45 salvos failed. Their medians were 151 to 161 ms and the slowest 247, over a floor of up to 56. Host pauses made 0.05% of frames late, since a node writes far ahead only after two such pauses.
+
+**What stands in the way is a station with one good line.** Two feeds and a third that is joining take 18 of the blue line's 20 Mbit/s, which leaves nothing to mend a burst of loss. Nearly all lost frames and failed takes were there.
+Leaving the old flow before the cut would free a third of the line.
+
+A station whose red line was congested lost up to 208 frames, though its blue line had room. We guessed that it had shed the wrong plane. But sparing a plane whose rate is not limited changed nothing, and with no shedding for congestion at all it still lost 79 in 20 s. The cause is not known.
