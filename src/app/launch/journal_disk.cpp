@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "app/launch/disks.h"
 #include "host/runtime/system.h"
 
 namespace fabric::launch {
 namespace {
+
+constexpr char kStale = '\xff';  // in place of a journal's last zero: see journal_file.cpp
 
 struct JournalOnDisk {
   std::filesystem::path path;
@@ -25,7 +28,17 @@ struct JournalOnDisk {
     return true;
   } catch (const std::exception& error) {
     if (!std::exchange(has_failed, true)) spdlog::error("cannot note what it has aired: {}", error.what());
+    if (!mark_stale()) unlink(path.c_str());
     return false;
+  }
+
+  // This needs no room, and keeps the cuts that the file has.
+  bool mark_stale() const {
+    const runtime::Descriptor file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+    const off_t last = lseek(file.get(), -1, SEEK_END);
+    char byte = 0;
+    return last >= 0 && pread(file.get(), &byte, 1, last) == 1 &&
+           (byte != 0 || (pwrite(file.get(), &kStale, 1, last) == 1 && fdatasync(file.get()) == 0));
   }
 
   // Only to the file that it made, which the other process of a hand-over may have replaced.
@@ -43,7 +56,10 @@ struct JournalOnDisk {
 JournalDisk journal_disk(const std::filesystem::path& dir, const std::string& node, Io& io) {
   nmos_node::NodeFile found = node_file(dir, "aired", node);
   const auto file = std::make_shared<JournalOnDisk>(JournalOnDisk{dir / "aired" / node, found.write});
-  return {.bytes = std::move(found.text).value_or(""),
+  std::string bytes = std::move(found.text).value_or("");
+  // The last run could not have marked it on a read-only disk.
+  if (bytes.ends_with('\0') && access(file->path.parent_path().c_str(), W_OK) != 0) bytes.back() = kStale;
+  return {.bytes = std::move(bytes),
           .aside =
               [&io](std::function<void()> work, std::function<void()> done) {
                 io.aside(std::move(work), [done = std::move(done)](LocalTime) { done(); });

@@ -262,7 +262,20 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
       contacts_.is_of_one_date(now, grant, clock_.plant_time(now)))
     dated_ = clock_.founded();
   blemishes_.on_grant(from, grant);
-  if (grant.lacks_journaled()) resume_from_journal(now);
+  if (const pb::JournalEntry& recalled = journal_.recalled();
+      grant.lacks_journaled() && recalled.has_position()) {
+    if (grant.epoch() > recalled.position().era().epoch()) {
+      // A recovered registry may have kept a cancel or lock for a cue in the journal. So the node only stands
+      // where it stood, to have the journal adopted as its holdings, and starts on what is then pushed.
+      era_ = decode(recalled.position().era());
+      revision_ = recalled.position().revision();
+      sitting_ = recalled.position().sitting();
+      for (const pb::Setting& setting : recalled.settings()) keep(setting, setting.term());
+      hurry_report({});
+    } else {
+      resume_from_journal(now);
+    }
+  }
   if (grant.lease()) nothing_stored_ = grant.nothing_stored();
   Together together;
   for (const auto& each : grant.lent_together())

@@ -37,7 +37,7 @@ bool Agent::fill_journal(Journal::Changes& changes, pb::JournalEntry& entry) {
 // It is then as it was before it stopped, so the registry finds it estranged, and copies what it holds.
 void Agent::resume_from_journal(LocalTime now) {
   const pb::JournalEntry& recalled = journal_.recalled();
-  if (!recalled.has_position() || !dated_ || !clock_.locked()) return;
+  if (!dated_ || !clock_.locked()) return;
   pb::Push push;
   *push.mutable_era() = recalled.position().era();
   push.set_revision(recalled.position().revision());

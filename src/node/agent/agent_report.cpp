@@ -71,6 +71,10 @@ void Agent::send_holdings(ProcessId to, const pb::AskHoldings& asked) {
   }
   if (const UsersPtr users = contacts_.users()->get()) *holdings.mutable_users() = *users;
   headings_.write(crosspoints_, settings_, *holdings.mutable_salvos());
+  if (revision_ > 0 && journal_.recalled().has_position()) {  // it has yet to start on them
+    *holdings.mutable_timelines() = journal_.recalled().timelines();
+    *holdings.mutable_salvos() = journal_.recalled().salvos();
+  }
   new_frames_.write(*holdings.mutable_new_frames());
   channel_.send(to, message);
 }
@@ -99,7 +103,8 @@ pb::Report Agent::survey(LocalTime now) {
   encode(era_, *report.mutable_era());
   report.set_revision(revision_);
   report.set_sitting(sitting_);
-  if (journal_.recalled().has_position()) *report.mutable_journaled() = journal_.recalled().position();
+  if (revision_ == 0 && journal_.recalled().has_position())
+    *report.mutable_journaled() = journal_.recalled().position();
   report.set_taking_in(taking_in());
   report.set_wants_whole(wants_whole_);
   report.set_asked_epoch(asked_epoch_);

@@ -38,6 +38,7 @@ std::vector<pb::Blemish> Journal::open(JournalDisk disk, const Plant& plant) {
   } else {
     recalled_.mutable_cuts()->Swap(found.mutable_cuts());
   }
+  if (!recalled_.has_position()) recalled_.clear_timelines();  // it may lack their cuts too
   for (const pb::Timeline& timeline : recalled_.timelines()) {
     for (const pb::Take& take : timeline.takes()) recalled_takes_.emplace(timeline.destination(), take.key());
   }

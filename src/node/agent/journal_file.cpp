@@ -1,4 +1,6 @@
-// After kMagic, each entry has its length and its CRC-32 before it. Zeros follow the last.
+// After kMagic, each entry has its length and its CRC-32 before it. Zeros follow the last. Anything else
+// there shows that the node went on without the file, which then states no position, and so proves only what
+// it has.
 #include "node/agent/journal_file.h"
 
 #include <zlib.h>
@@ -60,10 +62,11 @@ pb::JournalEntry JournalFile::read(std::string_view bytes) {
   if (!bytes.starts_with(kMagic)) return only_marks(bytes);
   bytes.remove_prefix(kMagic.size());
   JournalFile file({}, take_entry(bytes).value_or(pb::JournalEntry()));
-  while (const auto entry = take_entry(bytes)) {
+  for (std::string_view rest = bytes; const auto entry = take_entry(rest); bytes = rest) {
     if (entry->number() != file.head_.number() + 1) break;
     file.fold(*entry);
   }
+  if (bytes.find_first_not_of('\0') != std::string_view::npos) file.head_.clear_position();
   file.forget_unused_salvos();
   return file.sum();
 }
@@ -76,7 +79,7 @@ std::optional<Nanos> JournalFile::add(pb::JournalEntry entry, bool sync) {
   entry.set_number(head_.number() + 1);
   fold(entry);
   const Nanos began = disk_.time();
-  if (const std::string bytes = framed(entry); bytes.size() <= room_ && disk_.write(end_, bytes, sync)) {
+  if (const std::string bytes = framed(entry); bytes.size() < room_ && disk_.write(end_, bytes, sync)) {
     end_ += bytes.size();
     room_ -= bytes.size();
     return disk_.time() - began;

@@ -169,6 +169,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   recorder->outages().acknowledge(from, *answer.mutable_grant());
   const Journaled journaled = judge_journal(context, from, report);
   answer.mutable_grant()->set_lacks_journaled(has_quorum && journaled == Journaled::lost);
+  if (journaled == Journaled::lost) answer.mutable_grant()->set_epoch(context.log->epoch());
   if (journaled == Journaled::ahead) leader_.hear_of_sitting(report.journaled().sitting());
   context.channel.send(from, answer);
   if (has_quorum && leader_.active()) revoke_again(context, from, report, tracker);

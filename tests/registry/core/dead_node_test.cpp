@@ -166,6 +166,7 @@ class UnheardCue : public DeadNode {
     cue = take("cam2", 2s);
     submit({.id = "other", .frame = frame_in(6s), .routes = {route("mon2", "cam3")}});
     run(500ms);
+    before_the_cut = sim.aired(process("out1"));
     tap = [this, node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
       return (from != node && to != node) ||
              std::ranges::count(plant.replicas, from == node ? to : from) == 0;
@@ -196,6 +197,7 @@ class UnheardCue : public DeadNode {
   }
 
   std::string cue;
+  std::string before_the_cut;  // the journal
 };
 
 TEST_F(UnheardCue, OutlastsAHandOverAndACrashThoughItsSourceHasGone) {
@@ -212,6 +214,27 @@ TEST_F(UnheardCue, AndTheLossOfTheNote) {
   sim.kill(process("out1"), true);
   sim.aired(process("out1")).clear();
   expect_it_to_outlast_its_source();
+}
+
+TEST_F(UnheardCue, AndABadByteBeforeTheNote) {
+  air_it();
+  sim.kill(process("out1"), true);
+  sim.aired(process("out1")).at(before_the_cut.size() + 10) ^= 1;
+  expect_it_to_outlast_its_source();
+}
+
+// The journal is then just what a node would have left that died before the cue.
+TEST_F(UnheardCue, KnownIssueAndAnOldCopyOfTheJournal) {
+  const KnownIssue issue("cam1 cam1");
+  air_it();
+  sim.kill(process("out1"), true);
+  sim.aired(process("out1")) = before_the_cut;
+  lose("cam2", 7s);
+  run(3s);
+  tap = nullptr;
+  sim.start(process("out1"));
+  run(7s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
 TEST_F(UnheardCue, IsNotedOnceAFullDiskHasRoom) {

@@ -179,6 +179,40 @@ TEST_P(OnlyTheNodesDisk, HasItsRouteItsLockAndItsCue) {
   EXPECT_THAT(take("mon1", "cam4")->routes.at(0).reason, HasSubstr("locked by ada"));
 }
 
+// The parameter says whether the node aired the cues before it died.
+class LostCuesThatAreDue : public GoneBack, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(GoneBackAired, LostCuesThatAreDue, testing::Bool());
+
+TEST_P(LostCuesThatAreDue, AreStoppedByAKeptCancelOrLockUnlessTheyAired) {
+  const std::string before = playing("mon1") + ", " + playing("mon2");
+  ASSERT_THAT(before, testing::Not(HasSubstr("cam3")));
+  copy_disks();
+  submit({.id = "cancelled", .frame = frame_in(2s), .routes = {route("mon1", "cam3")}});
+  submit({.id = "locked", .frame = frame_in(2s), .routes = {route("mon2", "cam3")}});
+  run(500ms);
+  for (const ProcessId id : plant.replicas) sim.kill(id, true);
+  if (GetParam()) run(3s);
+  sim.kill(process("out1"), true);
+  for (const ProcessId id : plant.replicas) sim.start(id);
+  restart_replicas(true);
+  on(follower(),
+     [this, id = follower()](LocalTime now) { registry(id).start_epoch(now, nullptr, [](bool) {}); });
+  run(4s);
+  cancel("cancelled");
+  submit({.id = "lock", .routes = {{plant.destination_ids.at("mon2")}}, .intent = ask::Lock{"on air"}});
+  sim.start(process("out1"));
+  const std::string expected = GetParam() ? "cam3 cam3, cam3 cam3" : before;
+  for (int looks = 0; looks < 500; ++looks, run(10ms))
+    ASSERT_THAT(playing("mon1") + ", " + playing("mon2"), testing::AnyOf(", ", expected));
+  EXPECT_EQ(playing("mon1") + ", " + playing("mon2"), expected);
+  for (const char* id : {"cancelled", "locked"}) {
+    const TakeState state = lookup(id)->routes.at(0).state;
+    EXPECT_FALSE(is_pending(state)) << id;
+    EXPECT_EQ(has_aired(state), GetParam()) << id;
+  }
+}
+
 TEST_F(GoneBack, RestartsThatLoseNothingEstrangeNobody) {
   for (const char* source : {"cam2", "cam3", "cam4"}) {
     EXPECT_EQ(take("mon1", source)->outcome, Outcome::accepted);
