@@ -24,7 +24,7 @@ The thread that plays out only encodes changes, 2,000 takes at a time. Another t
 | whenever the registry is of another life | A plant could not be reset by emptying the replicas' folders. |
 | **when a replica with a quorum says that the position is lost** | Replicas that all return empty still give a node that restarts its first routes. |
 
-The journal then comes in as a push, and the node is estranged or adopted like one that had run throughout. Until the replica can tell, it sends the node nothing.
+Before a recovery, the journal then comes in as a push, and the node is estranged like one that had run throughout. After one, [it is adopted first](#what-was-done-about-them). Until the replica can tell, it sends the node nothing.
 
 **A cue on trial.** The node starts on it, and reports nothing of it until its media comes. If after a second only the earlier sources have come, it misses, and fails as any take does.
 Starting on the earlier sources and cutting later would air them in the common case. The cost is that after a power cut, such a cue fails if its source boots over a second later than both its node and the earlier source.
@@ -71,7 +71,7 @@ A node that is cut off, and restarts under another file, drops its untold outage
 ## An independent test
 
 A model that wrote none of this ran the trials' plant of 11 real processes, killed nodes and replicas around cuts, cues, cancels and locks, and spoilt one node's journal.
-It compared the rings with status, look-ups and the as-run log. Most cases ran once. The causes are guesses from the code, and none of the five faults has a test in CI.
+It compared the rings with status, look-ups and the as-run log. Most cases ran once. The causes are guesses from the code.
 
 | | Steps | What was seen | Without the trigger |
 |---|---|---|---|
@@ -97,3 +97,21 @@ Twins, hand-overs, changes of the plant file, jumps of time and real power cuts 
 
 **Format 5.** The build that released it wrote the four `format-5*` folders in `tests/independent/stored`, and was killed. Each opens whole. The eventful one gives the same as-run lines at all three replicas.
 A folder holds no keys, so CI sees only each venue's status. Once, with the old keys, a venue that had joined the old build dialled in to the new one, and another joined with the old build's invitation.
+
+## What was done about them
+
+| | Cause | Change | Left | Test |
+|---|---|---|---|---|
+| 1 | The node played from its journal, and was adopted afterwards. A cue that it had started on then stood, as one that had cut before the cancel or lock. | If the grant is of a later epoch, the node takes only its position and settings from the journal, and offers the timelines as its holdings. It starts on the push that follows its adoption, as any node does. | Before a recovery no push will come, so the node still starts at once. | `LostCuesThatAreDue` |
+| 2 | A missing cut was taken as proof, whatever the state of the file. | Any byte but zero after the last sound entry makes the file *stale*. It then has no position and no timelines. Its cuts and outages still count, since they are facts. A file in a folder that cannot be written is stale too. | An old copy with no damage. | `UnheardCue.AndABadByte`, `UnheardCue.KnownIssue` |
+| 4 | A failed write left the file as it was. | The node marks it stale, by overwriting its last zero, which needs no room. Failing that, it removes the file. Removing it at once would lose cuts that 0.8.0 kept. | Its routes then go back with the replicas, as with no journal. | `JournalFileOnDisk` |
+| 3 | No disk has the cut. | The known issue now says so. | All. | `DeadNode.KnownIssue` |
+| 5 | Outages are told before the node knows the registry's lineage. | None. The replicas should ignore them while `journaled` is of another lineage, and the node should drop them as it enters an era of another. | All. | `NodesJournal.KnownIssue` |
+
+**An old copy cannot be told from a death.** A node that died before its cue leaves the same bytes as one that aired it and then had its disk set back. `DeadNode.ItsCueFailsTooIfTheReplicasStartWithIt` wants the first to fail,
+and `UnheardCue.KnownIssue` wants the second to stand, with no replica to witness either. So there a stale journal is still worse than none. It needs another witness, such as the source's node saying that it sent nothing on that frame.
+Dropping the trial would end it too, and bring back [black for a cue whose source is absent](bugs/restarted-node-airs-an-absent-source.md), which takes only a crash.
+
+**The price of staleness.** An entry that a power cut has torn looks like damage. That start then has no timelines from the journal, and tries no cue, as in 0.8.0.
+
+On real processes, once each, 1 held, and 2 held with a full disk, a read-only one and a bad byte. The script for 4 stopped at its recovery, which was refused since no node was estranged.

@@ -1,4 +1,6 @@
 // What the as-run log has of a node that restarted before any replica had stored what it aired.
+#include "node/agent/journal_file.h"
+#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 
 namespace fabric::lab {
@@ -52,6 +54,21 @@ TEST_F(NodesJournal, KeepsThemThroughASecondRestart) {
   wait(5s);
   restart_after(6s);
   EXPECT_THAT(before_its_start(), ElementsAre("unheard", "marked cam1", "clear cam1"));
+}
+
+TEST_F(NodesJournal, KnownIssueThatOfAnotherPlantTellsNothing) {
+  const test::KnownIssue issue("marked cam1");
+  cut_off("out", 8s);
+  wait(3s);
+  lose_signal(1s);
+  kill("out");
+  pb::JournalEntry theirs = JournalFile::read(journal_of("out"));
+  theirs.mutable_position()->mutable_era()->set_lineage(theirs.position().era().lineage() + 1);
+  const auto replace = [&](std::string_view bytes, std::size_t) { return journal_of("out") = bytes, true; };
+  JournalFile({.replace = replace}, {}).add(theirs, true);
+  start("out");
+  wait(12s);
+  EXPECT_THAT(before_its_start(), ElementsAre("unheard"));
 }
 
 TEST_F(NodesJournal, TellsNothingTwice) {

@@ -72,6 +72,7 @@ class KeptLog : public testing::Test {
   void start(const char* name) { world_.start(id_of(name)); }
 
   as_run::MemoryStorage& disk(const char* replica) { return *disk_of(id_of(replica)); }
+  std::string& journal_of(const char* node) { return world_.aired(id_of(node)); }
   void lose_disk(const char* replica) {
     disks_.erase(id_of(replica));
     world_.disk(id_of(replica)) = {};

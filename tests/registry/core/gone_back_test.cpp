@@ -196,10 +196,15 @@ TEST_P(LostCuesThatAreDue, AreStoppedByAKeptCancelOrLockUnlessTheyAired) {
   sim.kill(process("out1"), true);
   for (const ProcessId id : plant.replicas) sim.start(id);
   restart_replicas(true);
-  on(follower(),
-     [this, id = follower()](LocalTime now) { registry(id).start_epoch(now, nullptr, [](bool) {}); });
+  const auto others = std::span(plant.replicas).subspan(1);
+  for (const ProcessId id : others) sim.kill(id, true);
+  run(3s);
+  on(plant.replicas[0],
+     [this](LocalTime now) { registry(plant.replicas[0]).start_epoch(now, nullptr, [](bool) {}); });
+  run(1s);
+  for (const ProcessId id : others) sim.start(id);
   run(4s);
-  cancel("cancelled");
+  ASSERT_THAT(cancel("cancelled")->reason, HasSubstr("which a cancel stops when it returns"));
   submit({.id = "lock", .routes = {{plant.destination_ids.at("mon2")}}, .intent = ask::Lock{"on air"}});
   sim.start(process("out1"));
   const std::string expected = GetParam() ? "cam3 cam3, cam3 cam3" : before;
