@@ -78,6 +78,8 @@ void Courier::on_parcel(LocalTime now, PortId port, const wire::Parcel& parcel) 
     pass_time(now);
     return take(parcel);
   }
+  if (rest && rest->empty() && parcel.has_urgent() && on_word)
+    return on_word(parcel.origin(), parcel.urgent());
   const Process& self = plant_->processes[self_];
   const PortId onward = rest && !rest->empty() ? static_cast<std::uint8_t>(rest->front()) : kMaxPorts;
   if (self.role != Role::router || onward >= self.ports.size()) {

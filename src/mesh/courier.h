@@ -2,6 +2,7 @@
 // unless a runtime gives it some (base/io/detour.h). journal/control-by-the-links.md says why.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "base/io/detour.h"
@@ -23,6 +24,9 @@ class Courier final : public Detour {
   bool is_wanted_by(ProcessId peer) const override { return detouring_.contains(peer); }
 
   void on_parcel(LocalTime now, PortId port, const wire::Parcel& parcel);
+
+  // An urgent parcel with no replica at either end is no control message, but one twin's word to the other.
+  std::function<void(ProcessId from, std::string_view word)> on_word;
 
   // Sends all that is due, and returns when more will be.
   LocalTime poll(LocalTime now);

@@ -121,6 +121,7 @@ class Station : public Machine {
   const StrainGauge& gauge() const { return gauge_; }
   StrainGauge& gauge() { return gauge_; }
   LinkStates& link_states() { return link_states_; }
+  Courier& courier() { return courier_; }
   Hurries& hurries() { return hurries_; }
   TieLines& ties() { return trunks_.ties(); }
   BigRuns& big() { return trunks_.big(); }

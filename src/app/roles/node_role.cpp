@@ -38,6 +38,10 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
   tight_routes_.on_timing = std::bind_front(&Playout::expect_after, &playout_);
   agent_.on_head_start = std::bind_front(&HeadStarts::on_notice, &head_starts_);
   agent_.report_stalls(stalls());
+  agent_.twins().send = [this](ProcessId to, std::string word) {
+    courier().carry(to, Delivery::urgent, std::move(word));
+  };
+  courier().on_word = std::bind_front(&TwinWatch::hear, &agent_.twins());
 }
 
 void NodeRole::take_edition(LocalTime now, const Plant& plant) {
@@ -127,7 +131,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
 // is lost.
 void NodeRole::watch_twins(LocalTime now) {
   link_states().set_leased(agent_.has_lease(now));
-  agent_.give_way(now, [&](ProcessId twin) {
+  agent_.watch_twins(now, [&](ProcessId twin) {
     const auto reaches = [&](Plane plane) {
       return paths().hops_to(twin, plane)[self_] != Paths::kUnreachable;
     };

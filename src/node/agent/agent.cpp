@@ -77,43 +77,37 @@ void Agent::set_destinations() {
     const std::size_t was = std::exchange(slots_[id], slot);
     if (id >= known) {
       crosspoints_.emplace_back(id, plant_->destinations[id], media_, takes_);
+      lines_[slot].has_twin = plant_->destinations[id].twin.has_value();
       continue;
     }
     lines_[slot] = lines[was];
     lines_[slot].route = crosspoints_.emplace_back(std::move(crosspoints[was])).active();
     reported_[slot] = std::move(reported[was]);
   }
+  twins_.take_edition(*plant_);
 }
 
 RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool last_chance) {
   const std::uint32_t slot = slots_[destination];
   Line& line = lines_[slot];
+  if (line.has_twin) return twins_.choose(crosspoints_[slot], frame, frame >= line.attention, last_chance);
   if (frame < line.attention && !line.has_changeover) [[likely]] {
-    return {line.gives_way ? nullptr : line.route};
+    return {line.route};
   }
   RouteChoice choice =
       frame < line.attention ? RouteChoice{line.route} : crosspoints_[slot].choose(frame, last_chance);
   if (line.has_changeover)
     choice = changeovers_.at(destination).choose(crosspoints_[slot], choice, frame, last_chance);
   line.on_fallback = choice.fallback != 0;
-  if (line.gives_way) choice.route = nullptr;
   return choice;
 }
 
-void Agent::give_way(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease) {
+void Agent::watch_twins(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease) {
   constexpr Nanos kForItsWord = 50ms;  // twins often lose their leases together, and must not both give way
   const SteadyTime time = contacts_.clock().at(now);  // this may be its first turn after a long stall
   if (has_lease(now)) leased_at_ = time;
   const bool is_cut_off = time - leased_at_ > kForItsWord;
-  if (!is_cut_off && !gives_way_) return;
-  gives_way_ = false;
-  std::optional<std::pair<ProcessId, bool>> last;  // like destinations come together
-  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
-    const ProcessId twin = plant_->destinations[crosspoints_[slot].id()].other_than(self_);
-    if (!last || last->first != twin) last = {twin, is_cut_off && twin != self_ && has_a_lease(twin)};
-    lines_[slot].gives_way = last->second;
-    gives_way_ = gives_way_ || last->second;
-  }
+  twins_.look(clock_.plant_time(now), [&](ProcessId twin) { return is_cut_off && has_a_lease(twin); });
 }
 
 bool Agent::awaits_take(DestinationId destination, FrameNumber frame) {
@@ -309,6 +303,7 @@ void Agent::refresh(std::size_t slot) {
   if (line.has_changeover && line.route != nullptr) changeovers_.at(crosspoint.id()).join();
   line.attention = crosspoint.attention();
   follow_vouching(slot);
+  if (line.has_twin) twins_.note(era_.epoch, crosspoint);
   if (watcher_ != nullptr) watcher_->on_takes(crosspoint.id());
   if (line.needs_new_frame == crosspoint.needs_new_frame()) return;
   line.needs_new_frame = !line.needs_new_frame;
@@ -340,6 +335,7 @@ LocalTime Agent::poll(LocalTime now) {
     rest = open_.poll(clock_.plant_time(now), set_aside_.empty() ? revision_ : understood_.first);
     hold_picks(clock_.plant_time(now));
   }
+  if (clock_.locked()) rest = std::min(rest, twins_.poll(clock_.plant_time(now)));
   activations_.expire(now);
   if (!locked_ && clock_.locked()) {
     locked_ = true;

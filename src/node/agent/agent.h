@@ -19,6 +19,7 @@
 #include "node/agent/open_salvos.h"
 #include "node/agent/phase_log.h"
 #include "node/agent/pushes.h"
+#include "node/agent/twin_watch.h"
 
 namespace fabric {
 
@@ -77,10 +78,12 @@ class Agent final : public Switcher {
     cancel(now, {.id = std::move(id), .who = std::move(who)}, std::move(done));
   }
 
-  // Whether the node has two-way contact with a replica that has a quorum.
-  // A node with no lease may not hear of takes. So it leaves each output to its twin, if that `has_a_lease`.
-  void give_way(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease);
+  // Call it before playout. A node that has no lease, and does not hear a twin, leaves their outputs to that
+  // one if it `has_a_lease`.
+  void watch_twins(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease);
+  TwinWatch& twins() { return twins_; }
 
+  // Whether the node has two-way contact with a replica that has a quorum.
   bool has_lease(LocalTime now) const { return contacts_.lessor(now) != nullptr; }
 
   // What a destination of this node plays. Null until the registry has given it a route.
@@ -125,9 +128,9 @@ class Agent final : public Switcher {
     bool awaits_vouching = false;
     bool has_changeover : 1 = false;
     bool on_fallback : 1 = false;  // as last chosen
-    bool gives_way : 1 = false;    // to its twin, so it outputs nothing
-    bool put_off = false;          // it is to be refreshed
-    std::uint16_t within_us = 0;   // if it is `bounded`
+    bool has_twin : 1 = false;
+    bool put_off = false;         // it is to be refreshed
+    std::uint16_t within_us = 0;  // if it is `bounded`
   };
   struct Reported {
     Observation observation;
@@ -200,7 +203,7 @@ class Agent final : public Switcher {
   ArmedSalvos armed_{media_, channel_};
   OpenSalvos open_{plant_, media_, channel_, std::bind_front(&Agent::crosspoint, this)};
   SteadyTime leased_at_;
-  bool gives_way_ = false;  // any line does
+  TwinWatch twins_{self_};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
   std::unordered_map<DestinationId, Changeover> changeovers_;  // of those with fallbacks

@@ -59,6 +59,7 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
   waiting.withdraws = waiting.withdraws || !message.withdrawn().empty();
   if (message.revision() <= crosspoint.timeline().revision) {
     crosspoint.accept_vouching(message);
+    if (lines_[slot].awaits_vouching) twins_.note(era_.epoch, crosspoint);
     follow_vouching(slot);
   } else if (std::optional<Timeline> timeline = fill_out(message, crosspoint.timeline())) {
     const auto sound_take = [&](const pb::Take& take) {

@@ -302,7 +302,6 @@ RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
   bool ready = cuts && prepare_cut(frame, last_chance);
   while (last_chance && cuts && !ready && leave_out_starved(frame)) ready = prepare_cut(frame, true);
   cut_frame_ = ready ? frame : kNever;
-  if (may_trail_twin(frame) || (wait && !ready && may_miss_pick())) return {nullptr, !last_chance};
   return {ready ? &cut_ : &active_, !last_chance && (wait || (cuts && !ready))};
 }
 

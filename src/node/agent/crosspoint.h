@@ -72,6 +72,19 @@ class Crosspoint {
   bool needs_new_frame() const;
   void report(pb::Report& report) const;  // in crosspoint_report.cpp
 
+  // In crosspoint_twin.cpp. Of two twins with one timeline, the one that is `sure` of more is to be believed.
+  struct Outlook {
+    std::uint32_t sure = 0;
+    FrameNumber next_cut = kNever;  // at the soonest
+    FrameNumber missed = kNever;    // that of the first take to have missed
+  };
+  Outlook outlook() const;
+  void miss_with_twin(FrameNumber missed, FrameNumber next);
+  void set_silent(FrameNumber frame, bool silent);  // after choose()
+  bool is_before_twins_cut(FrameNumber frame) const { return frame < follows_from_; }
+  bool may_trail_twin(FrameNumber frame) const;
+  bool may_miss_word() const;
+
   // In agent_hand_over.cpp, which lists every field of a TakeProgress.
   void write_hand_over(pb::OutputHandOver& out) const;
   void inherit(const pb::OutputHandOver& old);
@@ -154,8 +167,6 @@ class Crosspoint {
   // In crosspoint_twin.cpp.
   bool leaves_to_twin(std::size_t take, FlowId flow, FrameNumber frame) const;
   bool joins_twin_late(std::size_t take, FrameNumber next) const;
-  bool may_trail_twin(FrameNumber frame) const;
-  bool may_miss_pick() const;
   void follow_twin();
 
   DestinationId id_;
@@ -180,6 +191,8 @@ class Crosspoint {
   FrameNumber updated_;               // the next frame, when the timeline last changed
   FrameNumber started_;               // an earlier run of this node may have output the frames before it
   FrameNumber starts_;                // the first frame that its first route is fetched for
+  FrameNumber silent_from_ = kNever;  // it has left every frame since to its twin
+  FrameNumber follows_from_;          // what is active was taken from its twin, which cut on this frame
 };
 
 }  // namespace fabric

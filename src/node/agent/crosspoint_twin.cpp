@@ -22,17 +22,18 @@ bool Crosspoint::leaves_to_twin(std::size_t take, FlowId flow, FrameNumber frame
          media_.has_reached(id_, whole_flow(flow), frame - patience);
 }
 
-// Whether it cuts on its next frame, having heard of the take's own too late. That is still within the bound
-// of the take's entry.
+// Whether the take is still to fire, though its frame has passed. Frames that were left to the twin count as
+// those that a stall leaves out. And one that was heard of too late is still within the bound of its entry.
 bool Crosspoint::joins_twin_late(std::size_t take, FrameNumber next) const {
   const Take& named = timeline_.takes[take];
+  if (named.frame >= silent_from_ && !named.late) return true;
   return spec_.twin && named.immediate && named.reschedules == 0 && !named.late &&
          runs_[take].lacking == kNoFlow && !runs_[take].displaced &&
          due_at(spec_, next) - due_at(spec_, named.frame) <= kAbsentAfter;
 }
 
-// Whether it heard of a take too late for that, so that the other may have cut. It outputs nothing until the
-// leader says, but no longer than a lease: there may be no leader.
+// Whether it heard of a take too late for that, so that the other may have cut. Unless that one says, it
+// outputs nothing until the leader does, but no longer than a lease: there may be no leader.
 bool Crosspoint::may_trail_twin(FrameNumber frame) const {
   return spec_.twin && std::ranges::any_of(runs_, [&](const TakeProgress& run) {
            return run.state == TakeState::missed && run.heard_too_late &&
@@ -40,10 +41,37 @@ bool Crosspoint::may_trail_twin(FrameNumber frame) const {
          });
 }
 
-// Asked of a frame that a take may be given. A pick comes the same way as the media, so while none of that
-// comes in time, the other twin may have heard what this one has not. If only some is overdue, its source is
-// late instead.
-bool Crosspoint::may_miss_pick() const {
+// It counts each take that has fired or will, and that what it plays is what the timeline says.
+Crosspoint::Outlook Crosspoint::outlook() const {
+  Outlook outlook{.sure = astray() ? 0U : 1U};
+  for (std::size_t i = 0; i < timeline_.takes.size(); ++i) {
+    const Take& take = timeline_.takes[i];
+    const bool is_to_come = i >= runs_.size() || runs_[i].state == TakeState::accepted;
+    if (is_to_come ? !take.awaits_pick() && !take.late : !has_missed(runs_[i].state)) ++outlook.sure;
+    if (is_to_come && !take.yields) outlook.next_cut = std::min(outlook.next_cut, soonest(take));
+    if (!is_to_come && has_missed(runs_[i].state)) outlook.missed = std::min(outlook.missed, take.frame);
+  }
+  return outlook;
+}
+
+// The other has sent that frame without the take, so a cut now would be on a frame that nobody has named.
+void Crosspoint::miss_with_twin(FrameNumber missed, FrameNumber next) {
+  for (std::size_t i = 0; missed < next && i < runs_.size(); ++i) {
+    if (timeline_.takes[i].frame == missed && fires_on(i, next)) miss(i);
+  }
+}
+
+// No take fires on a frame that is not sent, or the record would have a cut that no receiver saw.
+void Crosspoint::set_silent(FrameNumber frame, bool silent) {
+  silent_from_ = silent ? std::min(silent_from_, frame) : kNever;
+  if (silent) cut_frame_ = kNever;
+  if (frame >= follows_from_ || due_at(spec_, follows_from_) - due_at(spec_, frame) > timing::kLeastJump)
+    follows_from_ = {};  // or the time has gone back
+}
+
+// Word of a take or a pick comes the same way as the media, so while none of that comes in time, the other
+// twin may have heard what this one has not. If only some is overdue, its source is late instead.
+bool Crosspoint::may_miss_word() const {
   const auto count = [&](bool overdue) {
     return std::ranges::count(holds_, overdue,
                               [&](const Hold& held) { return media_.is_overdue(held.flow); });
@@ -60,6 +88,7 @@ void Crosspoint::follow_twin() {
     return;
   const Flows flows = expected();
   active_.assign(flows.begin(), flows.end());
+  follows_from_ = first_due(spec_, timeline_.cut);  // after a stall, it may have earlier frames to write
 }
 
 }  // namespace fabric

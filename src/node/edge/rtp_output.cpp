@@ -17,6 +17,10 @@ constexpr std::int64_t kUsualTurn = 12;
 // A wake-up costs as much as ten calls, so outputs share one until it has this many packets to send.
 constexpr std::int64_t kPacketsInAWakeUp = 400;
 
+// What a twin has queued as it wakes from a longer stall, the other has sent. A receiver that no longer
+// remembers those packets would play them again.
+constexpr Nanos kLatestFromATwin = 250ms;
+
 }  // namespace
 
 Level as_sent_by(const Destination& destination, Level level, ProcessId node) {
@@ -117,7 +121,13 @@ PlantTime RtpOutput::poll(PlantTime now) {
   if (now >= next_report_) send_report(now);
   outbox_.make_room();
   const PlantTime through = now + Nanos(turn_packets_);  // the spacing is rounded down
-  while (packets_.due() <= through && packets_.may_leave(now, counts_)) send_next();
+  while (packets_.due() <= through && packets_.may_leave(now, counts_)) {
+    if (is_twin_ && now - packets_.due() > kLatestFromATwin) {
+      packets_.pack(outbox_.next());
+    } else {
+      send_next();
+    }
+  }
   return next_turn();
 }
 

@@ -83,6 +83,7 @@ bool Silences::twin_speaks(const Item& item) const {
   if (twin == nodes_.end()) return false;
   std::int64_t since = item.time();
   if ((item.kind() == Item::STARTED || item.kind() == Item::HEARD) && nodes_.contains(item.node())) {
+    if (item.kind() == Item::STARTED) since -= timing::kContact.count();  // its account may begin later
     for (const Stretch& own : nodes_.at(item.node()).account.by_time()) {
       if (own.from <= item.time()) since = own.from - timing::kContact.count();
     }
