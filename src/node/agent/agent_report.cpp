@@ -1,4 +1,6 @@
 // What a node tells the replicas.
+#include <boost/container/static_vector.hpp>
+
 #include "control/codec.h"
 #include "control/timing.h"
 #include "node/agent/agent.h"
@@ -162,11 +164,18 @@ pb::Report Agent::survey(LocalTime now) {
 // The black that an output starts with is no loss. `line.last_frame` is still the frame before this one.
 void Agent::note_losses(const Line& line, const OutputFrame& frame, bool late) {
   const bool skipped = line.last_frame != FrameNumber{} && frame.frame > line.last_frame + 1;
-  if (skipped) blemishes_.note_skipped(frame, line.last_frame + 1);
+  // The as-run log leaves out frames that have no route, but a twin that is silent has one.
+  OutputFrame routed = frame;
+  boost::container::static_vector<OutputLevel, kMaxLevels> levels;
+  if (line.has_twin && line.mark == Mark::no_routes_yet && line.route != nullptr) {
+    for (const FlowId flow : *line.route) levels.push_back({whole_flow(flow), line.mark});
+    routed.levels = {levels.data(), levels.size()};
+  }
+  if (skipped) blemishes_.note_skipped(routed, line.last_frame + 1);
   if (frame.fallback != 0 && line.mark == Mark::none) {
     blemishes_.note_covered(frame, *line.route, changeovers_.at(frame.destination).standin());
   } else if (line.mark != Mark::none) {
-    blemishes_.note(frame, line.mark, line.marked_level);
+    blemishes_.note(routed, line.mark, line.marked_level);
   }
   if (!line.has_played) return;
   reported_[slots_[frame.destination]].frames_lost +=

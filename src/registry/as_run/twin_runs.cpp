@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/media/output.h"
+
 namespace fabric::as_run {
 namespace {
 
@@ -14,7 +16,11 @@ pb::Blemish common_part(const pb::Blemish& first, const pb::Blemish& second) {
   const auto ending = [](const pb::Blemish& run) { return std::pair(run.last_frame(), !run.cleared()); };
   const pb::Blemish& begins = second.first_frame() > first.first_frame() ? second : first;
   const pb::Blemish& ends = ending(second) < ending(first) ? second : first;
-  pb::Blemish part = first.mark() != 0 ? first : second;  // a mark says more than that frames were skipped
+  // A mark says more than that frames were skipped, or were left to the other twin.
+  const auto weight = [](const pb::Blemish& run) {
+    return std::min(run.mark(), static_cast<std::uint32_t>(Mark::no_routes_yet) + 1);
+  };
+  pb::Blemish part = weight(first) >= weight(second) && first.mark() != 0 ? first : second;
   part.set_first_frame(begins.first_frame());
   part.set_first_offset(begins.first_offset());
   part.set_last_frame(ends.last_frame());

@@ -72,6 +72,23 @@ TEST(TwinOutputs, ATwinThatStartsLateStallsAndLacksMediaSendsOnlyWhatTheOtherDoe
   }
 }
 
+TEST(TwinOutputs, OneThatWakesFromALongStallDropsWhatItHadQueued) {
+  const Plant plant = parse_plant(std::string(kTwinsPlant));
+  const Destination& spec = plant.destinations[0];
+  const auto sent_after = [&](Nanos stall) {
+    RecordingIo io;
+    Edges edges(plant, plant.process_ids.at("a"), io);
+    const FrameNumber frame{107'892'107'893};
+    const Packet picture(spec.levels[0].format.max_frame_bytes());
+    const OutputLevel levels[] = {{0, Mark::none, picture}, {1, Mark::missing}, {kNoFlow, Mark::unrouted}};
+    edges.write({.frame = frame, .due = spec.times().due(frame), .levels = levels});
+    edges.send(spec.times().due(frame) + stall);
+    return io.sent[10].size();
+  };
+  EXPECT_EQ(sent_after(100ms), 2);
+  EXPECT_EQ(sent_after(2s), 0);
+}
+
 TEST(TwinOutputs, TheSdpAdmitsBothSenders) {
   const Plant plant = parse_plant(std::string(kTwinsPlant));
   const auto& levels = plant.destinations[0].levels;
