@@ -446,6 +446,11 @@ void Crosspoint::note_cut(FrameNumber frame) {
   // A repair is credited only with the changes that no take of this frame accounts for.
   std::stable_partition(firing.begin(), firing.end(),
                         [&](std::size_t i) { return !timeline_.takes[i].repair; });
+  // A receiver saw the cut when the first twin made it, and the registry may not hear from that one. But if
+  // this one has left out other takes, it cannot say what played before, and its word must lose to the
+  // other's.
+  const bool is_in_step = spec_.twin && firing.size() == 1 && outlook().missed == kNever;
+  const FrameNumber seen_on = is_in_step ? std::min(twins_cut_, frame) : frame;
   Levels credited;
   for (const std::size_t i : firing) {
     assert(!timeline_.takes[i].yields);
@@ -458,8 +463,8 @@ void Crosspoint::note_cut(FrameNumber frame) {
       run.from[level] = in_doubt[level] || (resuming && is_inherited(level)) ? kKeepFlow : active_[level];
       credited[level] = true;
     }
-    run.frame = frame;
-    run.due = due_at(spec_, frame);
+    run.frame = last_cut_ = twins_cut_ >= timeline_.takes[i].frame ? seen_on : frame;
+    run.due = due_at(spec_, run.frame);
     run.held_frame.reset();  // one that was replaced may be wanted again
     if (const Take& take = timeline_.takes[i]; take.early || take.is_open()) run.held_frame = take.frame;
     if (SABOTAGED("fire-late")) run.state = TakeState::accepted;

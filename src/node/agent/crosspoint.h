@@ -77,10 +77,12 @@ class Crosspoint {
     std::uint32_t sure = 0;
     FrameNumber next_cut = kNever;  // at the soonest
     FrameNumber missed = kNever;    // that of the first take to have missed
+    FrameNumber last_cut;
   };
   Outlook outlook() const;
   void miss_with_twin(FrameNumber missed, FrameNumber next);
-  void set_silent(FrameNumber frame, bool silent);  // after choose()
+  void set_silent(FrameNumber frame, bool silent);                // after choose()
+  void note_twins_cut(FrameNumber frame) { twins_cut_ = frame; }  // to the route just chosen
   bool is_before_twins_cut(FrameNumber frame) const { return frame < follows_from_; }
   bool may_trail_twin(FrameNumber frame) const;
   bool may_miss_word() const;
@@ -191,6 +193,8 @@ class Crosspoint {
   FrameNumber updated_;               // the next frame, when the timeline last changed
   FrameNumber started_;               // an earlier run of this node may have output the frames before it
   FrameNumber starts_;                // the first frame that its first route is fetched for
+  FrameNumber last_cut_;
+  FrameNumber twins_cut_ = kNever;
   FrameNumber silent_from_ = kNever;  // it has left every frame since to its twin
   FrameNumber follows_from_;          // what is active was taken from its twin, which cut on this frame
 };

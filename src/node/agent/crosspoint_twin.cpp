@@ -43,7 +43,7 @@ bool Crosspoint::may_trail_twin(FrameNumber frame) const {
 
 // It counts each take that has fired or will, and that what it plays is what the timeline says.
 Crosspoint::Outlook Crosspoint::outlook() const {
-  Outlook outlook{.sure = astray() ? 0U : 1U};
+  Outlook outlook{.sure = astray() ? 0U : 1U, .last_cut = last_cut_};
   for (std::size_t i = 0; i < timeline_.takes.size(); ++i) {
     const Take& take = timeline_.takes[i];
     const bool is_to_come = i >= runs_.size() || runs_[i].state == TakeState::accepted;

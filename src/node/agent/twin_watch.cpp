@@ -19,7 +19,7 @@ constexpr Nanos kWordIsMissedNearACut = 15ms;
 constexpr Nanos kWordRepeat = 100ms;
 constexpr Nanos kWordLife = 350ms;
 
-constexpr int kOutputsInAWord = 6;  // so that it fits the least MTU
+constexpr int kOutputsInAWord = 5;  // so that it fits the least MTU
 
 std::uint64_t digest_of_route(const Route& route) {
   std::uint64_t digest = 0;
@@ -46,9 +46,12 @@ void TwinWatch::take_edition(const Plant& plant) {
 void TwinWatch::note(std::uint64_t epoch, const Crosspoint& crosspoint) {
   const auto found = outputs_.find(crosspoint.id());
   if (found == outputs_.end() || crosspoint.active() == nullptr) return;
-  const auto [sure, next_cut, missed] = crosspoint.outlook();
-  const Standing own{
-      {epoch, crosspoint.timeline().revision, sure}, digest_of_route(*crosspoint.active()), next_cut, missed};
+  const auto [sure, next_cut, missed, last_cut] = crosspoint.outlook();
+  const Standing own{{epoch, crosspoint.timeline().revision, sure},
+                     digest_of_route(*crosspoint.active()),
+                     next_cut,
+                     missed,
+                     last_cut};
   if (std::exchange(found->second.own, own) != own) found->second.sibling->untold.insert(crosspoint.id());
 }
 
@@ -69,6 +72,7 @@ void TwinWatch::hear(ProcessId from, std::string_view word) {
     Output& output = entry->second;
     output.other = {{each.epoch(), each.revision(), each.sure()}, each.route(), FrameNumber{each.until()}};
     if (each.has_missed()) output.other.missed = FrameNumber{each.missed()};
+    output.other.last_cut = FrameNumber{each.last_cut()};
     output.said = sent;
     if (message.repeats() && output.own.rank >= output.other.rank) sibling.untold.insert(each.destination());
   }
@@ -89,6 +93,9 @@ RouteChoice TwinWatch::choose(Crosspoint& crosspoint, FrameNumber frame, bool ma
       choice.route == nullptr || may_differ(output, crosspoint, frame, may_cut, *choice.route);
   if (crosspoint.active() == nullptr) return choice;
   crosspoint.set_silent(frame, silent);
+  if (may_cut && !silent)
+    crosspoint.note_twins_cut(digest_of_route(*choice.route) == output.other.route ? output.other.last_cut
+                                                                                   : Crosspoint::kNever);
   return silent ? RouteChoice{nullptr, !last_chance} : choice;
 }
 
@@ -148,6 +155,7 @@ void TwinWatch::tell(PlantTime now, ProcessId to, const std::vector<DestinationI
     each.set_revision(revision);
     each.set_sure(sure);
     each.set_route(own.route);
+    each.set_last_cut(own.last_cut.value);
     each.set_until(own.until.value);
     if (own.missed != Crosspoint::kNever) each.set_missed(own.missed.value);
   }

@@ -37,6 +37,7 @@ class TwinWatch {
     std::uint64_t route = 0;                                  // a digest of what it plays
     FrameNumber until;                                        // it may cut on this frame
     FrameNumber missed = Crosspoint::kNever;
+    FrameNumber last_cut;
 
     bool operator==(const Standing&) const = default;
   };
