@@ -71,6 +71,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Time to mend a fetch, in place of arming](time-to-mend.md)
 - [Committing at once, and picking the frame late](picking.md), with [`picking`](../experiments/picking)
 - [Twins, and a pool](twins.md)
+- [Twins tell each other what they hold](twins-word.md)
 - [Arming a salvo where the forecast is in doubt](arming.md), with [`arming`](../experiments/arming)
 - [Takes across long links](far-takes.md)
 - [A salvo's timeline, and what was taken out of it](take-timeline.md), with [`take-timeline`](../experiments/take-timeline)

@@ -46,7 +46,7 @@ So twins are the recommended way. `twin` on only some destinations gives the poo
 
 ## Left to do
 
-- The five rows of [the known issues](../docs/known-issues.md). Seeds from 2,480,000,000,000 have twins, and about one in twelve fails by these.
+- The rows of [the known issues](../docs/known-issues.md). Seeds from 2,480,000,000,000 have twins, and about one in thirty fails.
 - A run that one twin began while the other played is not logged if the other then dies, until its next reminder. Each twin's levels are proven aligned only among themselves, so a receiver could join one's picture to the other's sound.
 - `fabric check`, `drain`, `why`, automatic link offsets and a forced recovery look only at `node`.
 - Flows do not yet leave a slow router.
@@ -82,4 +82,4 @@ Each of these was then shown alone, and did not show without its trigger. The ca
 | Receive one port with ffmpeg. | Half to four fifths of the sound packets played twice. Pictures were whole through every stall and kill. | It drops only numbers below its last. |
 | Receive one port with `sdpdemux`. | It lost 2.3 s when the twin that it followed stopped. | It takes the other for an SSRC collision. |
 
-Foreign streams, multicast and lost disks were not tried.
+Foreign streams, multicast and lost disks were not tried. [The twins' word](twins-word.md) mends the first six.

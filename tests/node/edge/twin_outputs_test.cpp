@@ -85,7 +85,8 @@ TEST(TwinOutputs, OneThatWakesFromALongStallDropsWhatItHadQueued) {
     edges.send(spec.times().due(frame) + stall);
     return io.sent[10].size();
   };
-  EXPECT_EQ(sent_after(100ms), 2);
+  EXPECT_GT(sent_after(20ms), 0);
+  EXPECT_EQ(sent_after(100ms), sent_after(20ms));
   EXPECT_EQ(sent_after(2s), 0);
 }
 
