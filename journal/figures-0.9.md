@@ -4,7 +4,7 @@
 
 0.9.0 is [the set-aside work](merging-the-set-aside-work.md), a124d363, with 0.8.0's fixes. It was to play `match-day` with no broken promise, on at most 1.1 times the cores of a124d363.
 
-[The latest runs](#again-at-e843fb96) are of e843fb96. The first were of 29b4201c, which the tables call 0.9.0.
+[The latest runs](#again-at-556414c2) are of 556414c2. The first were of 29b4201c, which the tables call 0.9.0.
 
 **29b4201c does, but more of its takes missed their frame, and the cause was not found.** Its median was 9.12 cores against 9.10, and its mean 1.04 times as high. The three pairs gave 1.01, 1.13 and 1.00,
 and a124d363's own runs differ by 19%, so a cost of a tenth is not ruled out.
@@ -141,3 +141,44 @@ The machine's CPUs waited 908 s for the host's during e843fb96's third turn, 6 s
 - `leader-frozen` had 73 `lost_frames`, with 411,236 frames late.
 
 The runs' folders were not kept.
+
+## Again at 556414c2
+
+556414c2 adds [pages](pages.md), picked frames, twins, fallbacks and bookings. It ran in turn with a124d363 by [the same method](#beside-a124d363), on another such machine, with seeds 143101 to 143103 in order.
+Each build played Small National and the three drills, and then the other did. The build of 556414c2 also had [the switches of another trial](pages.md#why-small-national-collapses), none of them set.
+No run is left out, and no frame was misaligned.
+
+| Drill | Build | Withheld, s | Cores | MiB | Clean, % | Big salvos | Small salvos | Singles | Rescheduled | Split | The judge |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `match-day --seconds 50` | a124d363 | 1.2 | 7.73 | 4772 2033 | 100 | 0/25 43.5 50.9 50.9 | 0/1662 27.8 46.3 50.0 | 0/2357 21.0 35.3 45.8 | 0/0 | 0 | passed |
+| | a124d363 | 0.4 | 6.98 | 4721 1998 | 100 | 0/25 40.1 49.9 49.9 | 0/1662 27.4 45.4 49.5 | 0/2583 20.6 35.5 52.8 | 0/0 | 0 | passed |
+| | a124d363 | 0.9 | 7.71 | 5026 2181 | 100 | 0/25 43.3 54.0 54.0 | 6/1677 27.7 47.3 51.2 | 8/2431 21.0 36.9 75.9 | 0/13 82.9 117.6 117.6 | 0 | passed |
+| | 556414c2 | 1.2 | 6.54 | 5102 2027 | 100 | 0/25 40.6 48.0 48.0 | 0/1662 27.1 46.2 52.1 | 0/2357 21.2 34.5 48.4 | 0/0 | 0 | passed |
+| | 556414c2 | 0.6 | 6.40 | 5118 2031 | 100 | 0/25 40.0 49.8 49.8 | 0/1662 27.5 45.4 49.4 | 0/2583 20.6 35.5 52.7 | 0/0 | 0 | passed |
+| | 556414c2 | 0.7 | 6.37 | 5061 1981 | 100 | 0/25 43.4 52.0 52.0 | 1/1677 27.3 45.5 49.2 | 0/2431 20.9 34.6 46.7 | 0/1 57.1 57.1 57.1 | 0 | passed |
+| `leader-killed` | a124d363 | 60.1 | 16.27 | 5918 2651 | 98.77 | 2/6 171.7 188.2 188.2 | 70/1027 59.1 532.1 1115.3 | 94/1508 47.3 570.4 1001.2 | 10/164 399.4 1624.4 1679.3 | 8 | failed lost_frames |
+| | a124d363 | 0.2 | 7.33 | 4610 1889 | 100 | 0/6 72.6 93.0 93.0 | 0/1037 27.6 60.8 183.4 | 0/1594 22.2 55.1 226.8 | 0/0 | 0 | passed |
+| | a124d363 | 0.3 | 8.12 | 4618 1889 | 100 | 0/6 83.5 85.9 85.9 | 0/1024 27.9 54.6 156.4 | 0/1519 22.5 49.0 102.0 | 0/0 | 0 | passed |
+| | 556414c2 | 0.2 | 7.02 | 5064 1965 | 100 | 0/6 84.2 92.1 92.1 | 0/1027 27.6 53.4 79.7 | 1/1509 22.3 54.2 85.4 | 0/1 62.3 62.3 62.3 | 0 | passed |
+| | 556414c2 | 0.3 | 7.23 | 5014 1931 | 100 | 0/6 85.7 92.2 92.2 | 0/1037 27.6 60.2 83.7 | 1/1594 22.2 53.9 86.8 | 0/1 52.4 52.4 52.4 | 0 | passed |
+| | 556414c2 | 0.4 | 7.57 | 5016 1929 | 100 | 0/6 87.6 91.8 91.8 | 0/1024 28.0 52.3 63.4 | 0/1521 22.2 52.8 82.0 | 0/0 | 0 | passed |
+| `leader-frozen` | a124d363 | 5.9 | 9.12 | 4778 2040 | 100 | 1/6 157.5 162.8 162.8 | 0/1027 29.6 242.5 253.0 | 1/1507 23.9 236.7 245.8 | 0/2 73.8 302.0 302.0 | 0 | passed |
+| | a124d363 | 0.2 | 7.44 | 4700 1967 | 100 | 0/6 122.8 241.0 241.0 | 0/1037 28.1 242.8 250.8 | 0/1591 21.9 234.7 255.9 | 0/0 | 0 | passed |
+| | a124d363 | 0.6 | 8.35 | 4800 2050 | 99.99999 | 0/6 167.1 171.3 171.3 | 1/1024 30.1 235.4 240.4 | 3/1521 22.9 231.4 238.7 | 0/4 81.3 284.1 284.1 | 0 | failed lost_frames |
+| | 556414c2 | 0.6 | 7.17 | 5136 2031 | 100 | 0/6 171.2 192.0 192.0 | 0/1027 28.8 138.9 157.1 | 0/1509 22.2 144.1 170.2 | 0/0 | 0 | passed |
+| | 556414c2 | 0.5 | 7.10 | 5092 2006 | 100 | 0/6 168.8 186.6 186.6 | 1/1037 28.7 144.8 168.1 | 8/1592 22.8 139.3 177.1 | 0/8 121.5 198.6 198.6 | 0 | passed |
+| | 556414c2 | 0.3 | 7.18 | 5106 2011 | 100 | 0/6 142.6 160.6 160.6 | 0/1024 28.6 88.1 143.8 | 6/1522 23.1 93.2 125.7 | 0/6 78.8 86.7 86.7 | 0 | passed |
+
+**Only the aims for a killed leader, and for failed big salvos, are met.** Calm take times are as they were, on fewer cores.
+
+| | Aim | a124d363 | 556414c2 |
+|---|---|---|---|
+| `match-day`: the slowest of 75 big salvos, ms | a p99 of 46 | 54 | 52 |
+| singles' p99, ms | 33 | 35.3 to 36.9 | 34.5 to 35.5 |
+| cores, as a ratio in each pair | 0.75 | | 0.85, 0.92, 0.83 |
+| `leader-killed`: the slowest take of each run, ms | 100 | 1,679 (starved), 227, 156 | 92, 92, 92 |
+| `leader-frozen`: the same | 100 | 302, 256, 284 | 192, 199, 161 |
+
+- 75 salvos are too few for a p99, which needs 1,000.
+- With the leader frozen, 14 of 4,623 singles missed their frame, against a124d363's 4 of 4,619. And e843fb96, on another machine, had needed only 133 to 170 ms. The two were not run in turn.
+- The host starved none of these runs of 556414c2, so they say nothing of [the starved runs](#the-starved-runs).

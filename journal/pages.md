@@ -33,11 +33,39 @@ Pages alone, on a quarter of Larkspur on 8 CPUs of a crowded host: 4.17 cores in
 **No aim is met.** Larkspur was lower in each pair, by 2%, 12% and 10%. Nothing changed for sockets or big pictures, so those rows show the noise.
 
 **Small National is worse.** Every big salvo and 78% to 94% of singles failed, against 3% to 55% of singles. The judge charged `muted` in every run (two of three before) and `unfounded_refusal` in every run (none of these three before, and one of three earlier).
-Which change does this was not found. A third of the plant, with its weather on 8 CPUs, does not show it: with pipes it took 4.60 cores and was 99.4% clean, and without them 5.35 and 94.9%, in one run each.
-So run `small-national` in turn with `small-national+udp` first. The suspects are a hub router's one thread, the shedding and refusals of a full host, and pipes' pages, which are first touched on air.
+[It was as bad before pages](#why-small-national-collapses). A third of the plant, with its weather on 8 CPUs, does not show it: with pipes it took 4.60 cores and was 99.4% clean, and without them 5.35 and 94.9%, in one run each.
 
 An earlier set, on a host that withheld up to 454 s a run, had Larkspur at 9.44, 8.65 and 15.05 cores before, and 7.34, 6.28 and 22.89 now; the last pair lost 6% and 1.6% of its frames.
 Small National was 22%, 66% and 83% clean before, and 20%, 4% and 16% now, each time just after another run had been killed.
+
+## Why Small National collapses
+
+**Its hub routers each fill a core, in a124d363 too. Pages, pipes and shedding do not cause the collapse. Which change made it deeper was not found.**
+
+Each run is `fabric-lab drill small-national --seconds 6`, with seeds 41 to 43 in order. The cases ran in turn, on two 32-core EPYC virtual machines that ran nothing else. No run is left out, and no frame was misaligned.
+2cfae6f8 is from before pages, and 29b4201c from before shedding too. The cases that take something out used temporary switches in one build.
+
+| Machine | Case | Clean, % | Singles failed, of 91, 86, 92 | Cores | Withheld, s |
+|---|---|---|---|---|---|
+| first | a124d363 | 75, 68, 91 | 27, 51, 3 | 24.5, 23.3, 20.7 | 1.4, 0.2, 0.1 |
+| | 2cfae6f8 | 28, 52, 23 | 61, 56, 78 | 22.5, 21.3, 21.9 | 0.7, 0.2, 0.1 |
+| | c678e246 | 39, 17, 25 | 72, 78, 79 | 19.5, 18.8, 19.0 | 0.4, 0.3, 0.1 |
+| | the same with no shared memory | 14, 33, 38 | 79, 68, 70 | 21.6, 23.3, 23.7 | 0.3, 0.2, 0.1 |
+| | with pipes, but no pages | 27, 23, 19 | 75, 80, 89 | 20.0, 21.5, 20.2 | 0.2, 0.2, 0.1 |
+| | with no shedding of outputs, and no `check_strain` | 9, 19, 36 | 88, 73, 66 | 17.4, 20.0, 19.7 | 0.2, 0.2, 0.1 |
+| second | a124d363 | 30, 37, 53 | 81, 61, 23 | 25.0, 24.9, 23.9 | 0.6, 0.3, 5.8 |
+| | 29b4201c | 35, 21, 43 | 67, 70, 56 | 25.0, 24.8, 25.4 | 1.3, 0.1, 3.0 |
+| | 556414c2 without those two, routers' dropping of late media, or [the rules that hurry less](shedding-outputs.md#decisions) | 5, 37, 3 | 88, 73, 88 | 22.4, 23.2, 23.7 | 23.5, 0.5, 0.4 |
+
+- **The routers.** In every run on the first machine, the three busiest processes after the judge were hub routers. The busiest used 0.95 to 1.07 cores in its busiest second, and a router forwards these flows on one thread.
+  With c678e246 unchanged the whole machine never had more than 25 of its 32 cores busy, so less work elsewhere does not help.
+- **The frames** were nearly all marked `missing`, which the judge charges as `muted`. On the first machine none was marked `shed`.
+- **The refusals.** Wherever the judge charged `unfounded_refusal` there, the commonest listed reason was that a camera's video takes longer than the link offset allows, and not the CPU forecast, which stayed on.
+  We infer that a full router's queue is measured as a longer link. a124d363 was charged in three of its six runs.
+- **The gap is real, but its size is not known.** c678e246 was under a124d363 in all three pairs, as in the three above. But a124d363 itself ran from 30% to 91% on the same seeds.
+  29b4201c was under it in two pairs of three, which neither blames nor clears 0.8.0's fixes.
+
+The next step is to profile one hub router in a124d363 and in 2cfae6f8, at a load just under its limit, where cost can be compared without a collapse. To play this plant, a hub router needs less work or more threads.
 
 ## The limits
 
