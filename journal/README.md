@@ -146,7 +146,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The figures of release 0.9](figures-0.9.md)
 - [Larkspur on 12 cores](cores.md)
 - [Copying once, and what stands in the way of halving the cost](pages.md)
-- [One process for a host](chassis.md)
+- [One process for a host](chassis.md), with [`chassis`](../experiments/chassis)
 - [The media path waits for memory](cold-memory.md), with [`huge-text`](../experiments/huge-text)
 - [The tail: stalls, margins and memory](stalls.md)
 - [Why big salvos missed their frame](salvo-tail.md), with [`scheduling`](../experiments/scheduling)
