@@ -68,7 +68,7 @@ So the median of 2.7 frames over the floor holds on real processes. No frame was
 
 `plants/affiliates.toml` departs from its description in two ways. Sound is never compressed, and eight channels alone are 6 Mbit/s, so a station takes one pair of a feed's four. And the stations have no slate, and no NAT: a change of address is an outage of 0.2 s.
 
-These runs are simulated, with 20 stations for 40 s, a salvo every 2 s, and a tenth of the lines down or congested, which is five times the drill's share. Each cell has seeds 1 and 2.
+**The whole drill has no figures:** 30 s of it had not finished after 40 minutes of one core. These runs are simulated, with 20 stations for 40 s, a salvo every 2 s, and a tenth of the lines down or congested, which is five times the drill's share. Each cell has seeds 1 and 2.
 
 | | Frames marked, of 100,000 | Salvos failed, of 20 |
 |---|---|---|
