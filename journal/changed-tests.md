@@ -1301,3 +1301,36 @@ A model that wrote none of them read the changes up to 5098214c. It ran the seed
 | `Life.AStoppedTakeOutlastsTheLeader` | Its timing was changed after it failed: the cancel comes 5 ms later, with the same assertions. It needs a cancel that is too near to withdraw the take, and had one by chance. It now came 87 µs before that limit, so `withdrawn` was right. `SoDoesOneThatIsStoppedAtOnce` keeps the old timing and the final assertions, and takes either state on the way. |
 | `KnownIssue.saturated-host` | Its seed is 9, since seed 1 began to pass. The bug is **not fixed**: seeds 3, 9, 11 and 16 of 20 fail, where 7 did. |
 | `KnownIssue.salvo-past-the-cpus` | Added, on seed 3. The ordinary drill is unchanged, but [7 of 60 seeds fail](shedding-outputs.md#decisions). |
+
+## Read after c9d98743
+
+A model that wrote none of them read the changes up to 01696e7d. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `cold-takes-on-a-narrow-line` (574aa531, not declared) | **Looser, with no good reason.** Its limit of 3 frames over the floor began on the p99, and was moved to the median. Nearly half of its takes may now take any time, and [some take 110 to 150 ms, or a whole link offset](narrow-lines.md#figures). None may fail, and a sabotage is tested. It shows the aim only at the median, and needs a bound on the tail. |
+| `FabricOutputOnFallback`, `FabricSourceContent` (not declared) | They fire on the same faults, but are **weaker**: they name nothing, so a second fault raises no new alert, and silencing one source silences all. That satisfies `monitoring.py`, which is unchanged and wants every series served by a well plant. It gains an operator nothing. No test fires either. |
+| guarantees: twins "do not yet keep them" | **Looser**, and true: it waives all six promises, where the design exempts nothing. It is justified as a warning, and the judge still holds twins to them. |
+| guarantees: `replaced`; the first sender | They now say what the product does. The first is wider, and the second narrows an assumption. |
+| `Life.AStoppedTakeOutlastsTheLeader` | As strict, with `SoDoesOneThatIsStoppedAtOnce`. Its timing changed after a failure, but the old timing is kept, and both demand `cancelled` and no cut. Justified. |
+| `KnownIssue.saturated-host` | As strict. Seed 9 only shows the open bug, and the run of 20 seeds is unchanged. |
+| `salvo-past-the-cpus` | Stricter by its known issue. The ordinary drill passes on its one seed, and nothing bounds the 7 in 60 that fail. |
+| Twins' drills | Stricter. Four known issues must now pass, with the same events and limits, and two drills and seven known issues are new. |
+| `search-twins`, `search-twins-more` | Stricter: 73 seeds for 30. They skip seed 34 of the range and stop before 74, which are both known issues. So they guard against regressions, and say nothing of the rate, which is about one in thirty. |
+| `search-first-cues` | Stricter: it runs the old range's first 38 seeds again. |
+| judge: `overtaken` | Stricter: the other take must be immediate, and under way at the same time. No forgery tests that. |
+| `across` limits on real processes; `scripts/soak`; the upgrade checks | Stricter. The first make a run `inconclusive`, the soak has its themes back and a search of regions, and four stored folders are added. |
+| `Running`, `KeptLog`, `UnheardCue`, `plant.py` | As strict: they only gain hooks for new tests. |
+
+### The eight points that were looser with no good reason
+
+| Point | Now |
+|---|---|
+| `search-twins` | Dealt with. |
+| `search-cues` | Dealt with. |
+| `scripts/soak` | Mostly. It still draws **no twins**, which only the 10,000,000,000 seeds from 2,480,000,000,000 have. |
+| a first answer of `replaced` | In the judge, yes. The linearizer is unchanged. |
+| `across_check.cpp` | Skipped limits now record a doubt. Any mishap nearby still excuses a refusal, whose cause is not checked. |
+| `twins_differ` | **No.** It is still a lost frame that can be excused, and no breach of P2. Only a drill's own limits then catch it. |
+| a withdrawn take's frame may move to its bound | **No.** |
+| `hundred-larkspurs` has no breakaways | **No.** |
