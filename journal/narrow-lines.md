@@ -30,6 +30,7 @@ Simulated. `cold-takes-on-a-narrow-line` has feeds of 6 Mbit/s on 18, 20 ms away
 | and an offer is doubted for a round trip, not for twice the backlog time | 73 | 0; 0 |
 
 That is 2.6 frames over the floor. A take that comes within a few frames of the last one takes 110 to 150 ms. If the line is then booked to its capacity, it still waits the whole link offset.
+So the aim of three frames is met only at the median. The drill first had that limit at p99, failed it, and now bounds the median alone.
 
 ## Wrong guesses
 
@@ -68,7 +69,7 @@ So the median of 2.7 frames over the floor holds on real processes. No frame was
 
 `plants/affiliates.toml` departs from its description in two ways. Sound is never compressed, and eight channels alone are 6 Mbit/s, so a station takes one pair of a feed's four. And the stations have no slate, and no NAT: a change of address is an outage of 0.2 s.
 
-**The whole drill has no figures:** 30 s of it had not finished after 40 minutes of one core. These runs are simulated, with 20 stations for 40 s, a salvo every 2 s, and a tenth of the lines down or congested, which is five times the drill's share. Each cell has seeds 1 and 2.
+**The whole drill has no figures:** 30 s of it had not finished after 46 minutes of one core. The one stack that was sampled was in `ClockPartitions::relay`, whose records may grow with the number of lossy lines. These runs are simulated, with 20 stations for 40 s, a salvo every 2 s, and a tenth of the lines down or congested, which is five times the drill's share. Each cell has seeds 1 and 2.
 
 | | Frames marked, of 100,000 | Salvos failed, of 20 |
 |---|---|---|
