@@ -37,6 +37,8 @@ So the aim of three frames is met only at the median. The drill first had that l
 - **That it should apply to any link that is short of room.** On `full-far-venues`, where dozens of flows with several link offsets fill a link, it marked 63 frames and split a salvo. That was not traced.
   A flow that starts late never catches up on a link with nothing to spare, which may be the cause. So it is kept to lines that eight such pictures would fill, and the planner counts on it only with a quarter of one to spare.
   At sixteen, a salvo of two cameras missed its frame when one of ten more came at the same moment and filled the line (`FullLinks`). That was not traced either, and may happen on a narrower line.
+- **That link offsets could be mixed.** The seeded search split a salvo whose two outputs took one flow at 66 and 153 ms. The stream came in order for the longer, and so late for the shorter.
+  It now comes so only to a node whose outputs all have one offset, of 200 ms or more, or to a router if the whole plant's have. A venue's uplink in a plant of mixed offsets still waits as before.
 - **That a stream could stay behind for as long as it needed.** On an overbooked link it never caught up, and played nothing. It now goes live after twice the backlog time.
 - **That the forwarder's count of bytes was near enough.** Filling a line of 20 Mbit/s by that count left no room for headers, clocks and control. The line's queue overflowed, each loss was asked for three times and each answer repeated twice, and so it stayed full for seconds.
   Backfill now leaves a twentieth and 1 Mbit/s, or half of the spare if that is less.

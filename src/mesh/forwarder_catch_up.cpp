@@ -3,6 +3,7 @@
 // comes in order, at no less than the rate for which it was admitted. See journal/narrow-lines.md.
 #include "base/io/sabotage.h"
 #include "mesh/forwarder.h"
+#include "plant/one_offset.h"
 #include "plant/timing.h"
 
 namespace fabric {
@@ -17,9 +18,9 @@ bool Forwarder::comes_in_order(PortId port, StreamId stream) const {
   const Downstream& downstream = downstreams_[port];
   const FlowId flow = streams_.flow(stream);
   if (SABOTAGED("live-goes-first")) return false;
-  return downstream.behind.empty()
-             ? backfill::comes_in_order(*plant_, flow, downstream.capacity, downstream.capacity)
-             : !plant_->flows[flow].format.big();
+  if (!downstream.behind.empty()) return !plant_->flows[flow].format.big();
+  return backfill::comes_in_order(*plant_, flow, downstream.capacity, downstream.capacity) &&
+         has_one_long_offset(*plant_, port_of(port).peer);
 }
 
 void Forwarder::begin_catching_up(LocalTime now, PortId port, StreamId stream, std::uint32_t first) {

@@ -11,6 +11,7 @@
 #include "plant/describe.h"
 #include "plant/eased.h"
 #include "plant/figure_step.h"
+#include "plant/one_offset.h"
 #include "plant/region.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
@@ -428,7 +429,8 @@ std::optional<Nanos> Admission::wait_in_order(const Destination& destination, Fl
   const auto is_in_order = [&](const Transits& each) {
     return backfill::comes_in_order(plant_, each.flow, capacity, spare);
   };
-  if (std::ranges::none_of(transits_, is_in_order)) return std::nullopt;
+  if (std::ranges::none_of(transits_, is_in_order) || !has_one_long_offset(plant_, trees_.sender(way ^ 1U)))
+    return std::nullopt;
   const std::int64_t joining = std::max(joining_[way], added);
   return kFramesAwaitedInOrder * frame_period(destination.rate) * joining /
          (joining + spare - spare / kLaterJoinsOneIn);
