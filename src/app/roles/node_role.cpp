@@ -131,6 +131,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
 // is lost.
 void NodeRole::watch_twins(LocalTime now) {
   link_states().set_leased(agent_.has_lease(now));
+  agent_.twins().watch_media([&](Nanos span) { return feeds_.has_stood_still(now, span); });
   agent_.watch_twins(now, [&](ProcessId twin) {
     const auto reaches = [&](Plane plane) {
       return paths().hops_to(twin, plane)[self_] != Paths::kUnreachable;

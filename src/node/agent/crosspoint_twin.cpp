@@ -69,14 +69,9 @@ void Crosspoint::set_silent(FrameNumber frame, bool silent) {
     follows_from_ = {};  // or the time has gone back
 }
 
-// Word of a take or a pick comes the same way as the media, so while none of that comes in time, the other
-// twin may have heard what this one has not. If only some is overdue, its source is late instead.
+// If it plays only this node's own sources, the other twin is no better off.
 bool Crosspoint::may_miss_word() const {
-  const auto count = [&](bool overdue) {
-    return std::ranges::count(holds_, overdue,
-                              [&](const Hold& held) { return media_.is_overdue(held.flow); });
-  };
-  return spec_.twin && count(true) > 0 && count(false) == 0;
+  return std::ranges::any_of(holds_, [&](const Hold& held) { return media_.is_overdue(held.flow) == true; });
 }
 
 // The log has settled takes on the other twin's word, which this one never fired. But one that it did fire,

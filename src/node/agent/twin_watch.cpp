@@ -7,11 +7,13 @@
 namespace fabric {
 namespace {
 
-// A twin speaks about once a frame, so that one whose links fail finds out before a take can cut. A pick is
-// quicker than that, so near a cut it speaks whenever it wakes, as it does shortly before each frame is due.
-constexpr Nanos kBetweenWords = 20ms;
+// Word of a take comes the same way as the media. So a twin whose media stands still, and that does not hear
+// the other, may be cut off, and must fall silent before a take can cut. A pick is quicker than a whole take.
+// If it is the sources that have stopped, both twins see that, and each speaks so that the other plays on.
+constexpr Nanos kStillFor = 20ms;
+constexpr Nanos kStillForNearACut = 5ms;
+constexpr Nanos kBetweenWordsWhileStill = 4ms;
 constexpr Nanos kWordIsMissed = 30ms;
-constexpr Nanos kBetweenWordsNearACut = 4ms;
 constexpr Nanos kWordIsMissedNearACut = 15ms;
 
 // What the other has yet to catch up with is repeated. A word outlasts two lost repeats, or a stall. After
@@ -52,7 +54,13 @@ void TwinWatch::note(std::uint64_t epoch, const Crosspoint& crosspoint) {
                      next_cut,
                      missed,
                      last_cut};
-  if (std::exchange(found->second.own, own) != own) found->second.sibling->untold.insert(crosspoint.id());
+  const Standing was = std::exchange(found->second.own, own);
+  if (was == own) return;
+  Sibling& sibling = *found->second.sibling;
+  sibling.untold.insert(crosspoint.id());
+  // An entry that only records what has happened changes nothing that either twin sends.
+  sibling.has_news |= own.route != was.route || own.missed != was.missed || own.last_cut != was.last_cut ||
+                      std::min(own.until, was.until) != Crosspoint::kNever;
 }
 
 void TwinWatch::hear(ProcessId from, std::string_view word) {
@@ -74,7 +82,9 @@ void TwinWatch::hear(ProcessId from, std::string_view word) {
     if (each.has_missed()) output.other.missed = FrameNumber{each.missed()};
     output.other.last_cut = FrameNumber{each.last_cut()};
     output.said = sent;
-    if (message.repeats() && output.own.rank >= output.other.rank) sibling.untold.insert(each.destination());
+    if (!message.repeats() || output.own.rank < output.other.rank) continue;
+    sibling.untold.insert(each.destination());
+    sibling.has_news = true;
   }
 }
 
@@ -83,9 +93,16 @@ void TwinWatch::look(PlantTime now, const std::function<bool(ProcessId)>& is_bet
   for (auto& [node, sibling] : siblings_) sibling.is_better_placed = is_better_placed(node);
 }
 
+void TwinWatch::watch_media(const std::function<bool(Nanos)>& has_stood_still) {
+  still_for_.reset();
+  for (const Nanos span : {Nanos{0}, kStillForNearACut, kStillFor}) {
+    if (!has_stood_still(span)) return;
+    still_for_ = span;
+  }
+}
+
 RouteChoice TwinWatch::choose(Crosspoint& crosspoint, FrameNumber frame, bool may_cut, bool last_chance) {
   const Output& output = outputs_.at(crosspoint.id());
-  output.sibling->nears_a_cut |= may_cut;
   if (may_cut) crosspoint.miss_with_twin(output.other.missed, frame);
   const RouteChoice choice =
       may_cut ? crosspoint.choose(frame, last_chance) : RouteChoice{crosspoint.active()};
@@ -105,10 +122,10 @@ bool TwinWatch::may_differ(const Output& output, const Crosspoint& crosspoint, F
   if (abs(now_ - output.sibling->briefed) > kWordLife &&
       (output.sibling->is_better_placed || crosspoint.may_trail_twin(frame)))
     return true;
-  // With its media overdue too, it is this node that is cut off, and it may still hold a link offset of the
-  // old source. Once its lease has had time to end, that decides instead.
+  // It may still hold a link offset of the old source. Once its lease has had time to end, that decides.
   const Nanos unheard = abs(now_ - output.sibling->heard);
-  if (unheard > (may_cut ? kWordIsMissedNearACut : kWordIsMissed) && unheard < timing::kContact &&
+  if (still_for_ >= (may_cut ? kStillForNearACut : kStillFor) &&
+      unheard > (may_cut ? kWordIsMissedNearACut : kWordIsMissed) && unheard < timing::kContact &&
       crosspoint.may_miss_word())
     return true;
   return output.own.rank < output.other.rank && abs(now_ - output.said) <= kWordLife &&
@@ -118,13 +135,14 @@ bool TwinWatch::may_differ(const Output& output, const Crosspoint& crosspoint, F
 Nanos TwinWatch::poll(PlantTime now) {
   Nanos rest = timing::kReportPeriod;
   for (auto& [node, sibling] : siblings_) {
-    // A little early, so that it seldom needs a wake-up of its own.
-    const Nanos pause = std::exchange(sibling.nears_a_cut, false) ? kBetweenWordsNearACut : kBetweenWords / 2;
-    if (!sibling.untold.empty() || abs(now - sibling.told) >= pause) {
+    const bool repeats = abs(now - sibling.repeated) >= kWordRepeat;
+    if (std::exchange(sibling.has_news, false) || (repeats && !sibling.untold.empty()) ||
+        (still_for_ && abs(now - sibling.told) >= kBetweenWordsWhileStill)) {
       tell(now, node, {sibling.untold.begin(), sibling.untold.end()}, false);
+      sibling.untold.clear();
       sibling.told = now;
     }
-    if (abs(now - sibling.repeated) >= kWordRepeat) {
+    if (repeats) {
       std::vector<DestinationId> behind;
       std::ranges::copy_if(sibling.shared, std::back_inserter(behind), [&](DestinationId id) {
         return outputs_.at(id).other.rank < outputs_.at(id).own.rank;
@@ -132,8 +150,7 @@ Nanos TwinWatch::poll(PlantTime now) {
       tell(now, node, behind, true);
       sibling.repeated = now;
     }
-    sibling.untold.clear();
-    rest = std::min(rest, kBetweenWords - (now - sibling.told));
+    rest = std::min(rest, still_for_ ? 2 * kBetweenWordsWhileStill : kWordRepeat - (now - sibling.repeated));
   }
   return rest;
 }

@@ -24,6 +24,7 @@ class TwinWatch {
 
   // Before playout. `is_better_placed` says of a node whether it has the lease that this one lacks.
   void look(PlantTime now, const std::function<bool(ProcessId)>& is_better_placed);
+  void watch_media(const std::function<bool(Nanos span)>& has_stood_still);  // likewise
 
   // As the crosspoint chooses, or nothing if the other twin may send another route on that frame. Unless it
   // `may_cut`, the crosspoint is not asked.
@@ -49,7 +50,7 @@ class TwinWatch {
     PlantTime told;
     PlantTime repeated;
     bool is_better_placed = false;
-    bool nears_a_cut = false;  // some frame of this turn may have been one
+    bool has_news = false;  // some of what is untold cannot wait for the next repeats
   };
   struct Output {
     Sibling* sibling = nullptr;
@@ -66,6 +67,7 @@ class TwinWatch {
   std::map<ProcessId, Sibling> siblings_;
   std::unordered_map<DestinationId, Output> outputs_;
   PlantTime now_;
+  std::optional<Nanos> still_for_;  // its media, at least
 };
 
 }  // namespace fabric

@@ -186,26 +186,29 @@ bool Feeds::is_secure(LocalTime now, const Destination& destination, FlowId flow
 }
 
 std::optional<bool> Feeds::is_overdue(LocalTime now, FlowId flow) const {
-  constexpr std::size_t kWitnesses = 16;
   if (find(flow) == nullptr || is_local(flow)) return std::nullopt;
-  const PlantTime time = clock_.plant_time(now);
-  const auto is_behind = [&](std::size_t index) {
-    return lines_[index].feed.newest() + 1 < expected_to(index, time);
-  };
-  // A frame's worth of picture or data comes in a burst, so only sound shows every slot.
-  const auto shows_the_way_clear = [&](std::size_t index) {
-    return lines_[index].feed.packing().format().essence == Essence::audio && !is_local(held_[index].flow) &&
-           !is_behind(index);
-  };
-  if (shows_the_way_clear(index_[flow])) return false;
-  if (!is_behind(index_[flow])) return std::nullopt;
-  for (std::size_t index = 0; index < held_.size(); index += held_.size() / kWitnesses + 1) {
-    if (shows_the_way_clear(index)) return false;  // so it is the source that is late
-  }
-  return true;
+  return is_behind(index_[flow], clock_.plant_time(now));
 }
 
-// The end of the packets that the slots should have brought by now.
+// A frame's worth of picture or data comes in a burst, so only sound shows every slot.
+bool Feeds::has_stood_still(LocalTime now, Nanos span) const {
+  const PlantTime time = clock_.plant_time(now) - span;
+  bool lacks_sound = false;
+  bool lacks_bursts = false;
+  bool has_bursts = false;
+  for (std::size_t index = 0; index < held_.size(); ++index) {
+    if (is_local(held_[index].flow)) continue;
+    const bool is_sound = lines_[index].feed.packing().format().essence == Essence::audio;
+    if (is_sound && !is_behind(index, time)) return false;
+    (is_sound ? lacks_sound : is_behind(index, time) ? lacks_bursts : has_bursts) = true;
+  }
+  return lacks_sound || (lacks_bursts && !has_bursts);
+}
+
+bool Feeds::is_behind(std::size_t index, PlantTime time) const {
+  return lines_[index].feed.newest() + 1 < expected_to(index, time);
+}
+
 PacketNumber Feeds::expected_to(std::size_t index, PlantTime now) const {
   return held_[index].cadence.next_after(sends_.latest_by(now - held_[index].transit - grace_));
 }

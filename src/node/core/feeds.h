@@ -61,6 +61,7 @@ class Feeds {
   std::size_t loss_spells(LocalTime now, FlowId flow, Plane plane) const;
 
   std::optional<bool> is_overdue(LocalTime now, FlowId flow) const;  // as in MediaAccess
+  bool has_stood_still(LocalTime now, Nanos span) const;  // the media of other nodes, for at least that long
   bool is_secure(LocalTime now, const Destination& destination, FlowId flow, FrameNumber frame) const;
   Nanos longest_round_trip() const;  // to the source of any flow that is held
 
@@ -186,6 +187,7 @@ class Feeds {
                                 const Destination& destination) const;
   void start_on_clock(PlantTime now);
   static Leg::Range still_paced(const Held& held, PlantTime now);
+  bool is_behind(std::size_t index, PlantTime time) const;
   PacketNumber expected_to(std::size_t index, PlantTime now) const;
   bool is_catching_up(std::size_t index) const;
   bool can_wait_for_a_gap(std::size_t index, Nanos link_offset) const;

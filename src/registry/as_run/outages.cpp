@@ -11,6 +11,7 @@ namespace fabric::as_run {
 namespace {
 
 constexpr PlantTime kEndOfTime = PlantTime::max() - 24h * 365 * 50;  // so that no sum overflows
+constexpr Nanos kTwinTellsWithin = 3 * timing::kReportPeriod;        // of the same frames, as a rule
 
 bool is_dated(const pb::Report& report) {
   return report.told_through() > 0 && report.told_through() < epoch_ns(kEndOfTime);
@@ -99,11 +100,17 @@ void Outages::on_report(ProcessId from, const pb::Report& report) {
   note_unplayed(node, report);
   if (is_dated(report)) note_account(from, report);
   note_outputs(from, node, report);
+  note_lone_runs(kTwinTellsWithin);
   if (!report.has_page()) return;
   pb::JournalPlace& place = places_[from];
   if (place.journal() != report.page().journal()) place.Clear();
   place.set_journal(report.page().journal());
   if (report.page().since() <= place.held()) place.set_held(std::max(place.held(), report.page().end()));
+}
+
+void Outages::read_again() {
+  places_.clear();
+  twin_runs_ = {};
 }
 
 void Outages::acknowledge(ProcessId node, pb::Grant& grant) const {
@@ -136,11 +143,12 @@ void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Re
       if (told.stopped() != 0) {
         add_routed(add(Item::REMOVED, node, output->name, decode_time(told.stopped()), kWhyRemoved), *output,
                    told.sources());
+      } else if (told.frames() > 0 && output->twin) {
+        TwinRuns::News news = twin_runs_.add(*output, from, told);
+        for (const pb::Blemish& part : news.of_both) note_run(node, *output, part);
+        if (news.run) lone_runs_.push_back({from, std::move(news.run), evidence_.clock().now()});
       } else if (told.frames() > 0) {
         note_run(node, *output, told);
-        if (!output->twin) continue;
-        leave_to_twin(first_item, *output, from);
-        for (const pb::Blemish& part : twin_runs_.add(*output, from, told)) note_run(node, *output, part);
       } else if (list == &report.recalled()) {
         // Its line would end the node's `unheard`, and nothing says when that run stopped.
         recalled_starts_.insert(epoch_ns(due_by(*output, told.first_frame(), told.first_offset())));
@@ -149,6 +157,24 @@ void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Re
         leave_to_twin(first_item, *output, from);
       }
     }
+  }
+}
+
+// What one twin lacks is an outage only where the other has given no account. A starved one tells of hundreds
+// of runs a second, so they wait for that account, and as a rule never become items.
+void Outages::note_lone_runs(Nanos older_than) {
+  for (; !lone_runs_.empty() && evidence_.clock().now() - lone_runs_.front().came >= older_than;
+       lone_runs_.pop_front()) {
+    const auto& [from, run, came] = lone_runs_.front();
+    const Destination& output = plant_.destinations[run->destination()];
+    const auto other = accounts_.find(plant_.processes[output.other_than(from)].name);
+    const std::int64_t begins = epoch_ns(due_by(output, run->first_frame(), run->first_offset()));
+    const std::int64_t ends = epoch_ns(due_by(output, run->last_frame() + 1, run->end_offset()));
+    const auto spans_it = [&](const Stretch& each) { return each.from <= begins && ends < each.through; };
+    if (other != accounts_.end() && std::ranges::any_of(other->second.stretches(), spans_it)) continue;
+    const std::size_t first_item = out_.size();
+    note_run(plant_.processes[from].name, output, *run);
+    leave_to_twin(first_item, output, from);
   }
 }
 
@@ -361,6 +387,7 @@ void Outages::poll(PlantTime now, PlantTime watching_from) {
   };
   changed_ |= std::erase_if(hearing_, is_silent) > 0;
   note_never_heard(now, watching_from);
+  note_lone_runs(kTwinTellsWithin);
   std::vector<std::pair<std::string, Stretch>> ended;
   for (const auto& [node, account] : accounts_) {
     for (const Stretch& stretch : account.stretches()) {

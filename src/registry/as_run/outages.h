@@ -2,6 +2,8 @@
 // every replica, and none of it is in the registry's log, where a flood of it would hold up takes.
 #pragma once
 
+#include <deque>
+
 #include "registry/as_run/accounts.h"
 #include "registry/as_run/items.h"
 #include "registry/as_run/removals.h"
@@ -25,7 +27,9 @@ class Outages {
   const Places& places() const { return places_; }
   void acknowledge(ProcessId node, pb::Grant& grant) const;
   void note_stored(const Places& written);
-  void read_again() { places_.clear(); }
+  void read_again();
+
+  void note_lone_runs(Nanos older_than);  // those of one twin, which wait for the other's word
 
   void on_moves(Moves moves);
   void await_copies();  // this replica cannot tell which outputs an earlier file had, and another may
@@ -59,6 +63,12 @@ class Outages {
     std::int64_t kept_from = 0;
   };
 
+  struct LoneRun {
+    ProcessId from = 0;
+    TwinRuns::Run run;
+    SteadyTime came;
+  };
+
   struct Moved {
     Moves moves;
     SteadyTime at;
@@ -90,6 +100,7 @@ class Outages {
   Accounts& heard_;
   Accounts accounts_;
   TwinRuns twin_runs_;
+  std::deque<LoneRun> lone_runs_;
   Places places_;
   std::set<std::int64_t> recalled_starts_;  // of nodes' earlier runs, which the log may have lacked
   std::map<std::string, FirstWord> first_words_;

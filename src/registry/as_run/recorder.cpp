@@ -203,6 +203,7 @@ void Recorder::judge_rest() {
 
 void Recorder::stop() {
   if (!stored_) return;
+  outages_.note_lone_runs(0ns);
   next_.stops = watch_.has_value();
   next_.replicas = filler_.replica_names();
   write(applied_);

@@ -33,25 +33,26 @@ pb::Blemish common_part(const pb::Blemish& first, const pb::Blemish& second) {
 
 }  // namespace
 
-std::vector<pb::Blemish> TwinRuns::add(const Destination& output, ProcessId from, const pb::Blemish& run) {
-  std::deque<pb::Blemish>& own = runs_[{output.name, from}];
-  const auto known = std::ranges::find(own, run.first_frame(), &pb::Blemish::first_frame);
-  // A long run is told again in every report, and would each time repeat all of the other's that it spans.
+TwinRuns::News TwinRuns::add(const Destination& output, ProcessId from, const pb::Blemish& run) {
+  const bool is_first = from == output.node;
+  auto& both = runs_[run.destination()];
+  std::vector<Kept>& own = both[is_first ? 0 : 1];
+  // A long run is told again as it grows, and would each time repeat all of the other's that it spans.
   std::int64_t news_from = run.first_frame();
-  if (known != own.end()) {
-    if (known->last_frame() == run.last_frame() && known->cleared() == run.cleared()) return {};
-    news_from = std::min(known->last_frame(), run.last_frame());
+  if (const auto known = std::ranges::find(own, run.first_frame(), &Kept::first); known != own.end()) {
+    if (known->last == run.last_frame() && known->cleared == run.cleared()) return {};
+    news_from = std::min(known->last, run.last_frame());
     own.erase(known);
   }
-  own.push_back(run);
-  if (own.size() > kRunsKept) own.pop_front();
+  News news{std::make_shared<const pb::Blemish>(run)};
+  if (own.size() == kRunsKept) own.erase(own.begin());
+  own.push_back({run.first_frame(), run.last_frame(), run.cleared(), news.run});
 
-  std::vector<pb::Blemish> parts;
-  for (const pb::Blemish& other : runs_[{output.name, output.other_than(from)}]) {
-    if (other.first_frame() > run.last_frame() || other.last_frame() < news_from) continue;
-    parts.push_back(from == output.node ? common_part(run, other) : common_part(other, run));
+  for (const Kept& other : both[is_first ? 1 : 0]) {
+    if (other.first > run.last_frame() || other.last < news_from) continue;
+    news.of_both.push_back(is_first ? common_part(run, *other.run) : common_part(*other.run, run));
   }
-  return parts;
+  return news;
 }
 
 }  // namespace fabric::as_run
