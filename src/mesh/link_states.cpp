@@ -41,7 +41,7 @@ std::uint64_t digest_of(ProcessId origin, const auto& state) {
       usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained, state.narrow));
   if (!state.far_down.empty()) map ^= boost::hash_value(std::tie(origin, state.far_down));
   const auto all = std::tie(origin, state.version, state.down, state.drained, state.strain,
-                            state.measured_ports, state.figures, state.leased);
+                            state.measured_ports, state.figures);
   const std::pair lean(state.lean.captures_late.count(), state.lean.outputs_early.count());
   return (boost::hash_value(all) ^ boost::hash_value(lean)) << 32 | map;
 }
@@ -302,7 +302,6 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
                    {state.figures().begin(), state.figures().end()},
                    {state.captures_late_us() * 1us, state.outputs_early_us() * 1us},
                    state.narrow(),
-                   state.leased(),
                    {state.far_down().begin(), state.far_down().end()}};
   if (state.origin() >= kMaxProcesses || !is_credible(news)) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
@@ -317,7 +316,6 @@ void LinkStates::adopt(ProcessId origin, const State& state, PortMask tell) {
   digest_ ^= digest_of(origin, old) ^ digest_of(origin, state);
   untold_[origin] = tell;
   strains_changed_ |= old.strain != state.strain;
-  map_untold_ |= old.leased != state.leased;
   any_overloaded_ |= state.strain >= Strain::overloaded;
   if (old.measured_ports != state.measured_ports || old.figures != state.figures || old.lean != state.lean) {
     map_untold_ = true;
@@ -387,12 +385,10 @@ void LinkStates::set_far_down(std::span<const LinkId> links) {
   set_own(&State::far_down, std::vector(links.begin(), links.end()));
 }
 
-void LinkStates::set_leased(bool leased) { set_own(&State::leased, leased); }
-
 void LinkStates::set_measurements(const LinkMeter& meter) {
   const State& old = states_[self_];
-  State own{old.version, old.down,   old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean),
-            old.narrow,  old.leased, old.far_down};
+  State own{old.version, old.down,    old.drained, old.strain, 0, {}, meter.lean().value_or(old.lean),
+            old.narrow,  old.far_down};
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const WayFigures way = meter.way_in(port).value_or(way_of(old, port));
     if (way == WayFigures{}) continue;
@@ -482,7 +478,6 @@ void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
   state.set_down(states_[origin].down);
   state.set_narrow(states_[origin].narrow);
   state.set_drained(states_[origin].drained);
-  state.set_leased(states_[origin].leased);
   state.set_strain(static_cast<std::uint32_t>(states_[origin].strain));
   state.set_measured_ports(states_[origin].measured_ports);
   state.mutable_figures()->Assign(states_[origin].figures.begin(), states_[origin].figures.end());

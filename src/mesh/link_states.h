@@ -53,9 +53,7 @@ class LinkStates {
   void set_drained(bool drained);
   void set_strain(Strain strain);
   void set_far_down(std::span<const LinkId> links);  // as a border router has it from its tie lines
-  void set_leased(bool leased);
-  bool is_leased(ProcessId node) const { return states_[node].leased; }  // as it last said
-  void set_measurements(const LinkMeter& meter);  // likewise, for each figure that it does not have yet
+  void set_measurements(const LinkMeter& meter);     // likewise, for each figure that it does not have yet
 
   // Judges the process's own links and floods what has changed. Returns the ports that have fallen silent.
   PortMask poll(LocalTime now, PortMask narrow = 0);
@@ -70,7 +68,6 @@ class LinkStates {
     std::vector<std::int32_t> figures;  // as on the wire
     Lean lean;
     PortMask narrow = 0;
-    bool leased = false;
     std::vector<LinkId> far_down = {};
 
     auto operator<=>(const State&) const = default;

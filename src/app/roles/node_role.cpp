@@ -104,7 +104,9 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
     capture_.poll(now, slots().may_wait() && !frame_ends_.any());
     frame_ends_.send(now, slots());
   }
-  if (plays_twins_) watch_twins(now);
+  if (plays_twins_)
+    agent_.twins().look(clock().plant_time(now),
+                        [&](Nanos span) { return feeds_.has_stood_still(now, span); });
   // A twin's stalls are covered. A frame that it wrote far ahead would show the old source past a quick cut.
   playout_.write_ahead().follow(now, plays_twins_ ? 0ns : gauge().recurring_stall(),
                                 plays_twins_ ? 0ns : gauge().longest_stall());
@@ -124,22 +126,6 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   return std::min({frame_due, agent_due, restate_due, head_starts_.poll(now), frame_ends_.next(now),
                    mending ? repaired_ + kMendingPeriod : LocalTime::max(),
                    edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
-}
-
-// Word of a lease goes by the links, which may carry media where control does not pass. That of a twin that
-// has since died, or is beyond a partition, is stale. But with all its own links down, it is this node that
-// is lost.
-void NodeRole::watch_twins(LocalTime now) {
-  link_states().set_leased(agent_.has_lease(now));
-  agent_.twins().watch_media([&](Nanos span) { return feeds_.has_stood_still(now, span); });
-  agent_.watch_twins(now, [&](ProcessId twin) {
-    const auto reaches = [&](Plane plane) {
-      return paths().hops_to(twin, plane)[self_] != Paths::kUnreachable;
-    };
-    const auto is_up = [&](const Port& port) { return paths().link_up(port.link); };
-    return link_states().is_leased(twin) && (std::ranges::any_of(kPlanes, reaches) ||
-                                             std::ranges::none_of(plant_->processes[self_].ports, is_up));
-  });
 }
 
 // A take to a shed output cuts on its frame, so that its salvo does not wait or split.

@@ -57,7 +57,6 @@ class NodeRole final : public Station, private MediaAccess {
   LocalTime work(LocalTime now, bool tick) override;
   void on_confirmation(LocalTime /*now*/, PortId /*port*/, Run newest) override { feeds_.confirm(newest); }
   Input* open_input(FlowId flow);
-  void watch_twins(LocalTime now);
 
   void hold(DestinationId destination, FlowId flow, FrameNumber from) override {
     shedding_.hold(now_, destination, flow, from);

@@ -90,7 +90,16 @@ void Agent::set_destinations() {
 RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool last_chance) {
   const std::uint32_t slot = slots_[destination];
   Line& line = lines_[slot];
-  if (line.has_twin) return twins_.choose(crosspoints_[slot], frame, frame >= line.attention, last_chance);
+  if (line.has_twin) {
+    // The other twin may be on a later edition.
+    const Crosspoint::Outlook* other = twins_.take_lead(destination, frame);
+    if (other != nullptr && is_sound(destination, other->route) &&
+        crosspoints_[slot].follow(era_.epoch, *other, frame)) {
+      twins_.note(era_.epoch, crosspoints_[slot]);
+      refresh_later(slot);
+    }
+    return twins_.choose(crosspoints_[slot], frame, frame >= line.attention, last_chance);
+  }
   if (frame < line.attention && !line.has_changeover) [[likely]] {
     return {line.route};
   }
@@ -100,14 +109,6 @@ RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool las
     choice = changeovers_.at(destination).choose(crosspoints_[slot], choice, frame, last_chance);
   line.on_fallback = choice.fallback != 0;
   return choice;
-}
-
-void Agent::watch_twins(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease) {
-  constexpr Nanos kForItsWord = 50ms;  // twins often lose their leases together, and must not both give way
-  const SteadyTime time = contacts_.clock().at(now);  // this may be its first turn after a long stall
-  if (has_lease(now)) leased_at_ = time;
-  const bool is_cut_off = time - leased_at_ > kForItsWord;
-  twins_.look(clock_.plant_time(now), [&](ProcessId twin) { return is_cut_off && has_a_lease(twin); });
 }
 
 bool Agent::awaits_take(DestinationId destination, FrameNumber frame) {

@@ -78,9 +78,6 @@ class Agent final : public Switcher {
     cancel(now, {.id = std::move(id), .who = std::move(who)}, std::move(done));
   }
 
-  // Call it before playout. A node that has no lease, and does not hear a twin, leaves their outputs to that
-  // one if it `has_a_lease`.
-  void watch_twins(LocalTime now, const std::function<bool(ProcessId)>& has_a_lease);
   TwinWatch& twins() { return twins_; }
 
   // Whether the node has two-way contact with a replica that has a quorum.
@@ -202,7 +199,6 @@ class Agent final : public Switcher {
   Arrivals arrivals_{media_};
   ArmedSalvos armed_{media_, channel_};
   OpenSalvos open_{plant_, media_, channel_, std::bind_front(&Agent::crosspoint, this)};
-  SteadyTime leased_at_;
   TwinWatch twins_{self_};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;

@@ -12,6 +12,11 @@ namespace {
 // Marked frames of one route that are closer than this are one run.
 constexpr Nanos kGap = 2 * timing::kReportPeriod;
 
+// A twin's run lists its gaps, so it cannot have many. While it grows it is told this often, since the other
+// twin may lose frames meanwhile.
+constexpr std::size_t kMostGaps = 32;
+constexpr Nanos kTwinsRunRepeat = 1s;
+
 // Of the journal. It adds 50 kB to a report, or more on a node whose outputs could fill it at once.
 constexpr std::size_t kRunsPerPage = 1'000;
 constexpr std::size_t kPageRunsPerOutput = 4;
@@ -117,6 +122,9 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
                .route = route,
                .fallback = std::string(fallback),
                .covered = covered};
+    else if (spec.twin && first > grown.last + 1)
+      grown.gaps.insert(grown.gaps.end(), {static_cast<std::uint32_t>(grown.last + 1 - grown.first),
+                                           static_cast<std::uint32_t>(first - grown.first)});
     grown.last = last;
     grown.end_offset = spec.times().offset_of(last + 1);
     grown.frames += last - first + 1;
@@ -127,7 +135,8 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
                         run.route == route && run.fallback == fallback && run.covered == covered;
   const bool goes_on =
       run.frames > 0 && is_alike &&
-      (first == run.last + 1 || (!covered && abs(due_at(spec, first - 1) - due_at(spec, run.last)) < kGap));
+      (first == run.last + 1 || (!covered && run.gaps.size() < 2 * kMostGaps &&
+                                 abs(due_at(spec, first - 1) - due_at(spec, run.last)) < kGap));
   if (!goes_on) end_run(destination, record, first > run.last + 1);
   // A summary that speaks of the sound must not stand for a loss of the picture.
   if (!record.held_back.empty() && level < record.held_back.front().level) release(destination, record);
@@ -148,6 +157,7 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
   run.last = record.own_last;
   run.end_offset = record.own_end_offset;
   run.frames -= tail.frames;
+  std::erase_if(run.gaps, [&](std::uint32_t edge) { return edge > run.last - run.first; });
   end_run(destination, record, tail.first > run.last + 1);
   run = std::move(tail);
 }
@@ -155,6 +165,7 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
 void Blemishes::end_run(DestinationId destination, Record& record, bool cleared) {
   if (record.run.frames == 0) return;
   record.run.cleared = cleared;
+  record.run.ended = plant_->destinations[destination].twin.has_value();
   if (record.held_back.empty()) record.changed = 0;
   if (has_no_time() || !record.held_back.empty()) {
     record.held_back.push_back(record.run);
@@ -195,6 +206,8 @@ pb::Blemish Blemishes::encoded(DestinationId destination, LostRun run) const {
   out.set_source(std::move(run.source));
   out.set_fallback(std::move(run.fallback));
   out.set_covered(run.covered);
+  out.mutable_gaps()->Add(run.gaps.begin(), run.gaps.end());
+  out.set_ended(run.ended);
   return out;
 }
 
@@ -209,7 +222,9 @@ Blemishes::LostRun Blemishes::decoded(const pb::Blemish& run) {
           .route = decode_flows(run.active()),
           .source = run.source(),
           .fallback = run.fallback(),
-          .covered = run.covered()};
+          .covered = run.covered(),
+          .gaps = {run.gaps().begin(), run.gaps().end()},
+          .ended = run.ended()};
 }
 
 void Blemishes::survey(PlantTime now, std::uint64_t number,
@@ -243,7 +258,7 @@ void Blemishes::survey(PlantTime now, DestinationId destination, FrameNumber wri
     return end_run(destination, record, cleared);  // or the time went back
   if (!record.held_back.empty()) return;
   const bool open = ended_for <= 0ns || has_no_time();
-  const std::int64_t minute = last.time_since_epoch() / timing::kRunReminder;
+  const std::int64_t minute = last.time_since_epoch() / (spec.twin ? kTwinsRunRepeat : timing::kRunReminder);
   // One that is told as closed may have grown by fits since.
   if (open != record.open || minute != record.minute || (!open && record.run.last != record.told_last))
     record.changed = 0;
@@ -265,6 +280,7 @@ void Blemishes::list_open(std::uint64_t since, google::protobuf::RepeatedPtrFiel
     pb::Blemish& told = *out.Add() = encoded(destination, is_summary ? record.held_back.front() : record.run);
     told.set_open(is_summary || record.open);
     told.set_cleared(false);
+    told.set_ended(false);
   }
 }
 

@@ -70,6 +70,8 @@ class Blemishes {
     std::string source;  // named only when an edition comes, which may remove it
     std::string fallback;
     bool covered = false;
+    std::vector<std::uint32_t> gaps;
+    bool ended = false;
   };
 
   // One output's, while it has runs that are not in the journal.

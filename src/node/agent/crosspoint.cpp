@@ -109,7 +109,7 @@ void Crosspoint::replace_timeline(Timeline timeline, PlantTime now) {
     runs_[i].displaced = true;
   }
   if (active_.empty()) start(next);
-  if (follows_twin) follow_twin();
+  if (follows_twin) follow_log();
   follow_tags();
   note_misses(std::max(media_.unwritten_from(id_), started_));
 }
@@ -153,6 +153,7 @@ void Crosspoint::start(FrameNumber next) {
     runs_[i].on_trial = !spec_.twin && timeline_.takes[i].unaired && !timeline_.takes[i].force &&
                         runs_[i].state == TakeState::resumed;
   }
+  last_cut_ = next;
   const Flows first = expected();
   active_.assign(first.begin(), first.end());
 }
@@ -446,11 +447,6 @@ void Crosspoint::note_cut(FrameNumber frame) {
   // A repair is credited only with the changes that no take of this frame accounts for.
   std::stable_partition(firing.begin(), firing.end(),
                         [&](std::size_t i) { return !timeline_.takes[i].repair; });
-  // A receiver saw the cut when the first twin made it, and the registry may not hear from that one. But if
-  // this one has left out other takes, it cannot say what played before, and its word must lose to the
-  // other's.
-  const bool is_in_step = spec_.twin && firing.size() == 1 && outlook().missed == kNever;
-  const FrameNumber seen_on = is_in_step ? std::min(twins_cut_, frame) : frame;
   Levels credited;
   for (const std::size_t i : firing) {
     assert(!timeline_.takes[i].yields);
@@ -463,7 +459,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
       run.from[level] = in_doubt[level] || (resuming && is_inherited(level)) ? kKeepFlow : active_[level];
       credited[level] = true;
     }
-    run.frame = last_cut_ = twins_cut_ >= timeline_.takes[i].frame ? seen_on : frame;
+    run.frame = last_cut_ = frame;
     run.due = due_at(spec_, run.frame);
     run.held_frame.reset();  // one that was replaced may be wanted again
     if (const Take& take = timeline_.takes[i]; take.early || take.is_open()) run.held_frame = take.frame;
@@ -510,7 +506,7 @@ void Crosspoint::note_misses(FrameNumber next) {
       return take.repair ? !astray() : (own & ~later).none();
     };
     if (!has_fired(i) && take.frame < next && is_left_nothing(fired)) run.become(unplayed(i));
-    if (take.frame < next && run.state == TakeState::accepted && !joins_twin_late(i, next)) miss(i);
+    if (take.frame < next && run.state == TakeState::accepted) miss(i);
     if (has_missed(run.state)) {
       const TakeState missing = is_left_nothing(passed) ? TakeState::overtaken : TakeState::missed;
       if (run.state != missing) run.become(missing);

@@ -72,19 +72,25 @@ class Crosspoint {
   bool needs_new_frame() const;
   void report(pb::Report& report) const;  // in crosspoint_report.cpp
 
-  // In crosspoint_twin.cpp. Of two twins with one timeline, the one that is `sure` of more is to be believed.
+  // In crosspoint_twin.cpp. What one twin tells the other.
   struct Outlook {
-    std::uint32_t sure = 0;
+    // The epoch, the timeline's revision, and how many takes it is sure of. The greater is to be believed.
+    std::tuple<std::uint64_t, Revision, std::uint32_t> rank;
+    Flows route;
+    StreamTags tags;
+    FrameNumber last_cut;           // the route has played since
     FrameNumber next_cut = kNever;  // at the soonest
     FrameNumber missed = kNever;    // that of the first take to have missed
-    FrameNumber last_cut;
+    boost::container::small_vector<std::pair<FrameNumber, SalvoKey>, 1>
+        cuts;  // still on its timeline, in order
+
+    bool operator==(const Outlook&) const = default;
   };
-  Outlook outlook() const;
+  Outlook outlook(std::uint64_t epoch) const;
+  bool follow(std::uint64_t epoch, const Outlook& twin, FrameNumber frame);  // returns whether it has changed
   void miss_with_twin(FrameNumber missed, FrameNumber next);
-  void set_silent(FrameNumber frame, bool silent);                // after choose()
-  void note_twins_cut(FrameNumber frame) { twins_cut_ = frame; }  // to the route just chosen
-  bool is_before_twins_cut(FrameNumber frame) const { return frame < follows_from_; }
-  bool may_trail_twin(FrameNumber frame) const;
+  void withhold() { cut_frame_ = kNever; }  // the frame just chosen, on which no take then fires
+  bool is_before_twins_cut(FrameNumber frame) const;
   bool may_miss_word() const;
 
   // In agent_hand_over.cpp, which lists every field of a TakeProgress.
@@ -168,8 +174,8 @@ class Crosspoint {
 
   // In crosspoint_twin.cpp.
   bool leaves_to_twin(std::size_t take, FlowId flow, FrameNumber frame) const;
-  bool joins_twin_late(std::size_t take, FrameNumber next) const;
-  void follow_twin();
+  bool copy_cut(std::span<const std::pair<FrameNumber, SalvoKey>> cut);
+  void follow_log();
 
   DestinationId id_;
   Destination spec_;  // a copy, so that no edition of the plant is kept for it
@@ -194,9 +200,7 @@ class Crosspoint {
   FrameNumber started_;               // an earlier run of this node may have output the frames before it
   FrameNumber starts_;                // the first frame that its first route is fetched for
   FrameNumber last_cut_;
-  FrameNumber twins_cut_ = kNever;
-  FrameNumber silent_from_ = kNever;  // it has left every frame since to its twin
-  FrameNumber follows_from_;          // what is active was taken from its twin, which cut on this frame
+  FrameNumber follows_from_;  // what is active was taken from the log, which has a cut on this frame
 };
 
 }  // namespace fabric

@@ -21,12 +21,43 @@ constexpr Nanos kWordIsMissedNearACut = 15ms;
 constexpr Nanos kWordRepeat = 100ms;
 constexpr Nanos kWordLife = 350ms;
 
-constexpr int kOutputsInAWord = 5;  // so that it fits the least MTU
+// After a long gap in its media, or a long stall, words may have been lost. It asks for repeats, and gives
+// the other a long line's round trip to send them.
+constexpr Nanos kLongGap = 100ms;
+constexpr Nanos kAnsweredWithin = 100ms;
+constexpr Nanos kBetweenAnswers = 10ms;
 
-std::uint64_t digest_of_route(const Route& route) {
-  std::uint64_t digest = 0;
-  for (const FlowId flow : route) digest = (digest ^ (digest >> 32) ^ flow) * 0x9e3779b97f4a7c15 + 1;
-  return digest;
+// So that a word fits the least MTU, though its first output always goes.
+constexpr std::size_t kWordBytes = 320;
+constexpr std::size_t kCutsInAWord = 8;
+
+void encode(const Crosspoint::Outlook& outlook, pb::TwinWord::Output& out) {
+  const auto [epoch, revision, sure] = outlook.rank;
+  out.set_epoch(epoch);
+  out.set_revision(revision);
+  out.set_sure(sure);
+  append_flows(*out.mutable_route(), outlook.route);
+  out.mutable_tags()->Add(outlook.tags.begin(), outlook.tags.end());
+  out.set_last_cut(outlook.last_cut.value);
+  if (outlook.next_cut != Crosspoint::kNever) out.set_next_cut(outlook.next_cut.value);
+  if (outlook.missed != Crosspoint::kNever) out.set_missed(outlook.missed.value);
+  if (outlook.cuts.size() > kCutsInAWord) return;  // some of them would give a false record
+  for (const auto& [frame, key] : outlook.cuts) {
+    out.add_cut_frames(frame.value);
+    out.add_cut_keys(key);
+  }
+}
+
+Crosspoint::Outlook decode(const pb::TwinWord::Output& told) {
+  Crosspoint::Outlook outlook{.rank = {told.epoch(), told.revision(), told.sure()},
+                              .route = decode_flows(told.route()),
+                              .tags = {told.tags().begin(), told.tags().end()},
+                              .last_cut = decode_frame(told.last_cut())};
+  if (told.has_next_cut()) outlook.next_cut = decode_frame(told.next_cut());
+  if (told.has_missed()) outlook.missed = decode_frame(told.missed());
+  for (int at = 0; at < std::min(told.cut_frames_size(), told.cut_keys_size()); ++at)
+    outlook.cuts.emplace_back(decode_frame(told.cut_frames(at)), told.cut_keys(at));
+  return outlook;
 }
 
 }  // namespace
@@ -48,19 +79,16 @@ void TwinWatch::take_edition(const Plant& plant) {
 void TwinWatch::note(std::uint64_t epoch, const Crosspoint& crosspoint) {
   const auto found = outputs_.find(crosspoint.id());
   if (found == outputs_.end() || crosspoint.active() == nullptr) return;
-  const auto [sure, next_cut, missed, last_cut] = crosspoint.outlook();
-  const Standing own{{epoch, crosspoint.timeline().revision, sure},
-                     digest_of_route(*crosspoint.active()),
-                     next_cut,
-                     missed,
-                     last_cut};
-  const Standing was = std::exchange(found->second.own, own);
+  Output& output = found->second;
+  const Outlook& own = output.own;
+  const Outlook was = std::exchange(output.own, crosspoint.outlook(epoch));
   if (was == own) return;
-  Sibling& sibling = *found->second.sibling;
-  sibling.untold.insert(crosspoint.id());
+  output.may_lead |= !output.other.cuts.empty() && output.other.cuts != own.cuts;
+  output.sibling->untold.insert(crosspoint.id());
   // An entry that only records what has happened changes nothing that either twin sends.
-  sibling.has_news |= own.route != was.route || own.missed != was.missed || own.last_cut != was.last_cut ||
-                      std::min(own.until, was.until) != Crosspoint::kNever;
+  output.sibling->has_news |= own.route != was.route || own.missed != was.missed ||
+                              own.last_cut != was.last_cut ||
+                              std::min(own.next_cut, was.next_cut) != Crosspoint::kNever;
 }
 
 void TwinWatch::hear(ProcessId from, std::string_view word) {
@@ -73,14 +101,14 @@ void TwinWatch::hear(ProcessId from, std::string_view word) {
   const auto is_later = [&](PlantTime than) { return sent >= than || than - sent > kWordLife; };
   if (is_later(sibling.heard)) sibling.heard = sent;
   if (message.ends_repeats() && is_later(sibling.briefed)) sibling.briefed = sent;
+  sibling.asks |= message.asks_for_repeats();
   for (const pb::TwinWord::Output& each : message.outputs()) {
     const auto entry = outputs_.find(each.destination());
     if (entry == outputs_.end() || entry->second.sibling != &sibling || !is_later(entry->second.said))
       continue;
     Output& output = entry->second;
-    output.other = {{each.epoch(), each.revision(), each.sure()}, each.route(), FrameNumber{each.until()}};
-    if (each.has_missed()) output.other.missed = FrameNumber{each.missed()};
-    output.other.last_cut = FrameNumber{each.last_cut()};
+    output.other = decode(each);
+    output.may_lead = true;
     output.said = sent;
     if (!message.repeats() || output.own.rank < output.other.rank) continue;
     sibling.untold.insert(each.destination());
@@ -88,17 +116,28 @@ void TwinWatch::hear(ProcessId from, std::string_view word) {
   }
 }
 
-void TwinWatch::look(PlantTime now, const std::function<bool(ProcessId)>& is_better_placed) {
+void TwinWatch::look(PlantTime now, const std::function<bool(Nanos)>& has_stood_still) {
   now_ = now;
-  for (auto& [node, sibling] : siblings_) sibling.is_better_placed = is_better_placed(node);
-}
-
-void TwinWatch::watch_media(const std::function<bool(Nanos)>& has_stood_still) {
   still_for_.reset();
   for (const Nanos span : {Nanos{0}, kStillForNearACut, kStillFor}) {
-    if (!has_stood_still(span)) return;
+    if (!has_stood_still(span)) break;
     still_for_ = span;
   }
+  const bool moves = still_for_ < kStillFor;
+  if (moves && now - moved_ > kLongGap) resumed_ = now;
+  const bool has_resumed = abs(now - resumed_) < kAnsweredWithin;
+  for (auto& [node, sibling] : siblings_) {
+    if (!has_resumed || resumed_ == now) sibling.was_alive = sibling.heard > moved_ - timing::kContact;
+    sibling.is_awaited = has_resumed && sibling.was_alive && sibling.briefed < resumed_ - kWordIsMissed;
+  }
+  if (moves) moved_ = now;
+}
+
+const TwinWatch::Outlook* TwinWatch::take_lead(DestinationId id, FrameNumber frame) {
+  Output& output = outputs_.at(id);
+  if (!output.may_lead) return nullptr;
+  output.may_lead = output.other.last_cut >= frame;
+  return &output.other;
 }
 
 RouteChoice TwinWatch::choose(Crosspoint& crosspoint, FrameNumber frame, bool may_cut, bool last_chance) {
@@ -106,38 +145,32 @@ RouteChoice TwinWatch::choose(Crosspoint& crosspoint, FrameNumber frame, bool ma
   if (may_cut) crosspoint.miss_with_twin(output.other.missed, frame);
   const RouteChoice choice =
       may_cut ? crosspoint.choose(frame, last_chance) : RouteChoice{crosspoint.active()};
-  const bool silent =
-      choice.route == nullptr || may_differ(output, crosspoint, frame, may_cut, *choice.route);
-  if (crosspoint.active() == nullptr) return choice;
-  crosspoint.set_silent(frame, silent);
-  if (may_cut && !silent)
-    crosspoint.note_twins_cut(digest_of_route(*choice.route) == output.other.route ? output.other.last_cut
-                                                                                   : Crosspoint::kNever);
-  return silent ? RouteChoice{nullptr, !last_chance} : choice;
+  if (choice.route == nullptr || !may_differ(output, crosspoint, frame, may_cut, *choice.route))
+    return choice;
+  crosspoint.withhold();
+  return {nullptr, !last_chance};
 }
 
 bool TwinWatch::may_differ(const Output& output, const Crosspoint& crosspoint, FrameNumber frame,
                            bool may_cut, const Route& route) const {
-  if (crosspoint.is_before_twins_cut(frame)) return true;
-  if (abs(now_ - output.sibling->briefed) > kWordLife &&
-      (output.sibling->is_better_placed || crosspoint.may_trail_twin(frame)))
-    return true;
-  // It may still hold a link offset of the old source. Once its lease has had time to end, that decides.
-  const Nanos unheard = abs(now_ - output.sibling->heard);
-  if (still_for_ >= (may_cut ? kStillForNearACut : kStillFor) &&
-      unheard > (may_cut ? kWordIsMissedNearACut : kWordIsMissed) && unheard < timing::kContact &&
+  const Sibling& sibling = *output.sibling;
+  if (sibling.is_awaited || crosspoint.is_before_twins_cut(frame)) return true;
+  // It may still hold a link offset of the old source.
+  if (still_for_ >= (may_cut ? kStillForNearACut : kStillFor) && sibling.was_alive &&
+      abs(now_ - sibling.heard) > (may_cut ? kWordIsMissedNearACut : kWordIsMissed) &&
       crosspoint.may_miss_word())
     return true;
   return output.own.rank < output.other.rank && abs(now_ - output.said) <= kWordLife &&
-         (frame >= output.other.until || digest_of_route(route) != output.other.route);
+         (frame >= output.other.next_cut || !std::ranges::equal(route, output.other.route));
 }
 
 Nanos TwinWatch::poll(PlantTime now) {
   Nanos rest = timing::kReportPeriod;
   for (auto& [node, sibling] : siblings_) {
-    const bool repeats = abs(now - sibling.repeated) >= kWordRepeat;
+    const bool repeats = abs(now - sibling.repeated) >= (sibling.asks ? kBetweenAnswers : kWordRepeat);
+    const bool is_in_doubt = still_for_ || sibling.is_awaited;
     if (std::exchange(sibling.has_news, false) || (repeats && !sibling.untold.empty()) ||
-        (still_for_ && abs(now - sibling.told) >= kBetweenWordsWhileStill)) {
+        (is_in_doubt && abs(now - sibling.told) >= kBetweenWordsWhileStill)) {
       tell(now, node, {sibling.untold.begin(), sibling.untold.end()}, false);
       sibling.untold.clear();
       sibling.told = now;
@@ -149,8 +182,10 @@ Nanos TwinWatch::poll(PlantTime now) {
       });
       tell(now, node, behind, true);
       sibling.repeated = now;
+      sibling.asks = false;
     }
-    rest = std::min(rest, still_for_ ? 2 * kBetweenWordsWhileStill : kWordRepeat - (now - sibling.repeated));
+    rest = std::min(rest, is_in_doubt || sibling.asks ? 2 * kBetweenWordsWhileStill
+                                                      : kWordRepeat - (now - sibling.repeated));
   }
   return rest;
 }
@@ -159,22 +194,16 @@ void TwinWatch::tell(PlantTime now, ProcessId to, const std::vector<DestinationI
   pb::TwinWord word;
   word.set_sent(epoch_ns(now));
   word.set_repeats(repeats);
+  word.set_asks_for_repeats(siblings_.at(to).is_awaited);
   for (const DestinationId id : outputs) {
-    if (word.outputs_size() == kOutputsInAWord) {
+    pb::TwinWord::Output each;
+    each.set_destination(id);
+    encode(outputs_.at(id).own, each);
+    if (!word.outputs().empty() && word.ByteSizeLong() + each.ByteSizeLong() > kWordBytes) {
       send(to, word.SerializeAsString());
       word.clear_outputs();
     }
-    const Standing& own = outputs_.at(id).own;
-    const auto [epoch, revision, sure] = own.rank;
-    pb::TwinWord::Output& each = *word.add_outputs();
-    each.set_destination(id);
-    each.set_epoch(epoch);
-    each.set_revision(revision);
-    each.set_sure(sure);
-    each.set_route(own.route);
-    each.set_last_cut(own.last_cut.value);
-    each.set_until(own.until.value);
-    if (own.missed != Crosspoint::kNever) each.set_missed(own.missed.value);
+    *word.add_outputs() = std::move(each);
   }
   word.set_ends_repeats(repeats);
   send(to, word.SerializeAsString());

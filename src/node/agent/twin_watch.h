@@ -1,6 +1,6 @@
 // Twins tell each other what they hold, by the links that carry their media, since control can be held up
-// where media is not. The one that is behind sends only what it knows the other to send. Each yields only to
-// one that is ahead and still heard, so neither waits for the other or for the registry (journal/twins.md).
+// where media is not. The one that is behind follows the other, and sends nothing where it cannot tell what
+// that one sends. Neither waits for the other or for the registry (journal/twins-word.md).
 #pragma once
 
 #include <functional>
@@ -14,6 +14,8 @@ namespace fabric {
 
 class TwinWatch {
  public:
+  using Outlook = Crosspoint::Outlook;
+
   explicit TwinWatch(ProcessId self) : self_(self) {}
 
   void take_edition(const Plant& plant);
@@ -22,9 +24,11 @@ class TwinWatch {
   void hear(ProcessId from, std::string_view word);
   void note(std::uint64_t epoch, const Crosspoint& crosspoint);  // whenever it may have changed
 
-  // Before playout. `is_better_placed` says of a node whether it has the lease that this one lacks.
-  void look(PlantTime now, const std::function<bool(ProcessId)>& is_better_placed);
-  void watch_media(const std::function<bool(Nanos span)>& has_stood_still);  // likewise
+  // Before playout. The question is of the media that comes from other nodes.
+  void look(PlantTime now, const std::function<bool(Nanos span)>& has_stood_still);
+
+  // The other's word, if there may be something new in it to follow before this frame.
+  const Outlook* take_lead(DestinationId id, FrameNumber frame);
 
   // As the crosspoint chooses, or nothing if the other twin may send another route on that frame. Unless it
   // `may_cut`, the crosspoint is not asked.
@@ -33,30 +37,24 @@ class TwinWatch {
   Nanos poll(PlantTime now);  // returns how long it can rest
 
  private:
-  struct Standing {
-    std::tuple<std::uint64_t, Revision, std::uint32_t> rank;  // the epoch, the revision and `sure`
-    std::uint64_t route = 0;                                  // a digest of what it plays
-    FrameNumber until;                                        // it may cut on this frame
-    FrameNumber missed = Crosspoint::kNever;
-    FrameNumber last_cut;
-
-    bool operator==(const Standing&) const = default;
-  };
   struct Sibling {
     std::vector<DestinationId> shared;
     std::set<DestinationId> untold;
-    PlantTime heard;    // when its latest word was sent, so that one read after a stall is not fresh
-    PlantTime briefed;  // likewise, the last of a round of repeats
+    bool has_news = false;  // some of that cannot wait for the next repeats
+    bool asks = false;      // for repeats
+    PlantTime heard;        // when its latest word was sent, so that one read after a stall is not fresh
+    PlantTime briefed;      // likewise, the last of a round of repeats
     PlantTime told;
     PlantTime repeated;
-    bool is_better_placed = false;
-    bool has_news = false;  // some of what is untold cannot wait for the next repeats
+    bool was_alive = false;   // when this node's media last moved
+    bool is_awaited = false;  // its words may have been lost, so its repeats are asked for
   };
   struct Output {
     Sibling* sibling = nullptr;
-    Standing own;
-    Standing other;
-    PlantTime said;  // by the other
+    bool may_lead = false;  // the other
+    PlantTime said;         // by the other
+    Outlook own;
+    Outlook other;
   };
 
   bool may_differ(const Output& output, const Crosspoint& crosspoint, FrameNumber frame, bool may_cut,
@@ -68,6 +66,8 @@ class TwinWatch {
   std::unordered_map<DestinationId, Output> outputs_;
   PlantTime now_;
   std::optional<Nanos> still_for_;  // its media, at least
+  PlantTime moved_;                 // when that was last seen to move
+  PlantTime resumed_;               // and first, after a long gap
 };
 
 }  // namespace fabric

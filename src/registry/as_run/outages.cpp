@@ -170,10 +170,20 @@ void Outages::note_lone_runs(Nanos older_than) {
     const auto other = accounts_.find(plant_.processes[output.other_than(from)].name);
     const std::int64_t begins = epoch_ns(due_by(output, run->first_frame(), run->first_offset()));
     const std::int64_t ends = epoch_ns(due_by(output, run->last_frame() + 1, run->end_offset()));
-    const auto spans_it = [&](const Stretch& each) { return each.from <= begins && ends < each.through; };
-    if (other != accounts_.end() && std::ranges::any_of(other->second.stretches(), spans_it)) continue;
+    // From its first frame, and from wherever the other's account breaks off.
+    std::vector<std::int64_t> firsts;
+    bool is_covered = false;
+    for (const Stretch& each :
+         other == accounts_.end() ? std::span<const Stretch>() : other->second.stretches()) {
+      is_covered |= each.from <= begins && begins < each.through;
+      if (begins < each.through && each.through <= ends)
+        firsts.push_back(first_due(output, decode_time(each.through)).value);
+    }
+    if (!is_covered) firsts.push_back(run->first_frame());
     const std::size_t first_item = out_.size();
-    note_run(plant_.processes[from].name, output, *run);
+    for (const std::int64_t first : firsts) {
+      if (const auto part = part_from(*run, first)) note_run(plant_.processes[from].name, output, *part);
+    }
     leave_to_twin(first_item, output, from);
   }
 }

@@ -9,11 +9,14 @@
 
 namespace fabric::as_run {
 
+// The part of a twin's run from that frame on, if it lost any.
+std::optional<pb::Blemish> part_from(const pb::Blemish& run, std::int64_t frame);
+
 class TwinRuns {
  public:
   using Run = std::shared_ptr<const pb::Blemish>;
   struct News {
-    Run run;                          // none, if that twin has told the same before
+    Run run;                           // none, if that twin has told the same before
     std::vector<pb::Blemish> of_both;  // the same whichever twin tells first, so every replica logs the same
   };
 
@@ -24,7 +27,7 @@ class TwinRuns {
   struct Kept {
     std::int64_t first = 0;
     std::int64_t last = 0;
-    bool cleared = false;
+    bool ended = false;
     Run run;
   };
 
