@@ -124,7 +124,7 @@ class CutCheck {
       blame("P5", "withdrawn_fired", "over 3 s after the last fault that could delay it");
   }
 
-  // Its node was down from before its frame until well after a cancel or lock, so nobody can have seen it
+  // Its nodes were down from before its frame until well after a cancel or lock, so nobody can have seen it
   // cut.
   bool was_stopped_unplayed(const Take& take) const {
     constexpr Nanos kWritingAhead = 500ms;
@@ -138,7 +138,8 @@ class CutCheck {
     if (stopped == TrueTime::max()) return false;
     const Window down{std::max(tape_.due(take.planned) - kWritingAhead, salvo.due),
                       std::max(stopped, tape_.due(take.named.back())) + kReplicasLag};
-    return hearing_.faults.is_down(destination_.node, down) && !hearing_.faults.may_have_lost_log(down) &&
+    const auto was_down = [&](ProcessId node) { return hearing_.faults.is_down(node, down); };
+    return std::ranges::all_of(destination_.nodes(), was_down) && !hearing_.faults.may_have_lost_log(down) &&
            hearing_.faults.clock_error({down.from - 10s, down.until}) == 0ns;
   }
 

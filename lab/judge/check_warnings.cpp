@@ -70,8 +70,11 @@ void check_protection(Hearing& hearing, const StatusAnswer& answer, DestinationI
         runs.front().route != hearing.tapes[id].from(window.until).front().route)
       return;  // the flows of a new route have had no time to show their loss
     for (const FlowId flow : hearing.tapes[id].route(runs.front())) {
-      if (!hearing.plant.has_flow(flow) || !has_lossy_plane(hearing, fault, destination.node, flow, window))
-        continue;
+      const auto is_lossy = [&](ProcessId node) {
+        return has_lossy_plane(hearing, fault, node, flow, window);
+      };
+      // Either twin may earn `both`.
+      if (!hearing.plant.has_flow(flow) || !std::ranges::all_of(destination.nodes(), is_lossy)) continue;
       return hearing.accuse("P6", "false_protection", destination.name, answer.asked,
                             fmt::format("it showed both planes, and one had lost {:.0f}% of {} for 3 s",
                                         100 * fault.loss, hearing.describe(flow)));

@@ -64,10 +64,17 @@ bool Excuses::rests_on_doubtful_link() const {
 
 bool Excuses::cover(TrueTime due) const {
   if (run_.fallback != 0) return cover_fallback(due);
-  if (run_.flaw == Flaw::mixed) {  // as for a take that misses its frame on one node
-    return std::ranges::any_of(destination_.nodes(), [&](ProcessId node) {
+  // A fault may bring a take to one twin just as the other writes its frame, and word of that takes a moment.
+  if (run_.flaw == Flaw::mixed) {
+    const auto may_be_late = [&](ProcessId node) {
       return faults_.may_delay_take(node, route_, lately(due, 1s));
-    });
+    };
+    const auto is_mixed = [&](std::int64_t frame) {
+      const auto runs = tape_.from(frame);
+      return !runs.empty() && runs.front().flaw == Flaw::mixed;
+    };
+    return !is_mixed(run_.frame - 1) && !is_mixed(run_.frame + 1) &&
+           std::ranges::any_of(destination_.nodes(), may_be_late);
   }
   if (destination_.twin) {  // trouble with one twin excuses nothing
     return std::ranges::all_of(destination_.nodes(), [&](ProcessId node) {

@@ -38,6 +38,12 @@ constexpr std::size_t kSlots = 1024;
 constexpr std::size_t kSlotBytes = 8192;
 constexpr std::size_t kSlotCount = 8;
 
+std::string plant_text(bool has_twins) {
+  std::string text(kPlant);
+  if (has_twins) text.insert(text.find(R"(node = "out")"), R"(twin = "in2", )");
+  return text;
+}
+
 TrueTime in_true_time(PlantTime time) { return TrueTime{time.time_since_epoch() + kTrueLead}; }
 
 template <class Value>
@@ -47,8 +53,9 @@ void put(void* base, std::size_t offset, const Value& value) {
 
 }  // namespace
 
-Stage::Stage(const JudgeOptions& options, std::string_view rate, const std::function<void(Plant&)>& alter)
-    : plant_(parse_plant(fmt::format("house_rate = {}{}", rate, kPlant))),
+Stage::Stage(const JudgeOptions& options, std::string_view rate, const std::function<void(Plant&)>& alter,
+             bool has_twins)
+    : plant_(parse_plant(fmt::format("house_rate = {}{}", rate, plant_text(has_twins)))),
       judge_(plant_, options),
       origin_(frame_at(kStart, plant_.house_rate)),
       ring_((kSlots + kDestinations * kSlotCount * kSlotBytes) / 8),

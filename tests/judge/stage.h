@@ -56,7 +56,8 @@ class Stage {
  public:
   explicit Stage(
       const JudgeOptions& options = {.strict = true}, std::string_view rate = "50",
-      const std::function<void(Plant&)>& alter = [](Plant&) {});
+      const std::function<void(Plant&)>& alter = [](Plant&) {},
+      bool has_twins = false);  // on in2, which writes nothing
 
   const Plant& plant() const { return plant_; }
   Judge& judge() { return judge_; }

@@ -3,6 +3,7 @@
 
 #include "lab/judge/tape.h"
 #include "plant/load.h"
+#include "tests/judge/stage.h"
 
 namespace fabric::lab {
 namespace {
@@ -65,6 +66,43 @@ TEST(MergedTwins, AnOldSourceThatIsNotSentSpoilsNothing) { expect_merge("aab-b",
 TEST(MergedTwins, ACleanCopyDoesNotHideACorruptOne) { expect_merge("bbb", "bxb", "bxb"); }
 
 TEST(MergedTwins, AFallBackToTheOldSourceIsSeen) { expect_merge("ab-b", "aaab", "a!ab"); }
+
+Stage twinned_stage() {
+  return Stage(
+      {.strict = true}, "50", [](Plant&) {}, true);
+}
+
+TEST(JudgedTwins, ProtectionIsFalseOnlyIfEachHasALossyPlane) {
+  const auto judged = [](std::initializer_list<const char*> nodes) {
+    Stage stage = twinned_stage();
+    FaultNote loss{.kind = FaultNote::Kind::loss, .from = stage.due(5), .loss = 0.4};
+    for (const char* node : nodes)
+      loss.links.push_back(stage.plant().processes[stage.plant().process_ids.at(node)].ports[0].link);
+    stage.judge().note(loss);
+    stage.play(200);
+    stage.status(190, "live", "cam1", "both", "");
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged({"out", "in2"}), testing::Contains("false_protection"));
+  EXPECT_THAT(judged({"out"}), testing::IsEmpty());
+}
+
+TEST(JudgedTwins, ATakeWasStoppedUnplayedOnlyIfBothWereDown) {
+  const auto judged = [](bool both) {
+    Stage stage = twinned_stage();
+    stage.post("a", 10, "accepted", 80, {{"mon1", "cam2"}});
+    stage.fault(FaultNote::Kind::down, {"out"}, 30, 200);
+    if (both) stage.fault(FaultNote::Kind::down, {"in2"}, 30, 200);
+    stage.change_lock("locks", "mon1", 120);
+    stage.play(300, [](Shot& shot) {
+      shot.skip = shot.number >= 30 && shot.number < 200;
+      if (shot.destination == "mon1" && shot.number == 200) shot.show("cam2");
+    });
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged(true), testing::Contains("started_on_stopped"));
+  EXPECT_THAT(judged(false), testing::Not(testing::Contains("started_on_stopped")));
+}
 
 }  // namespace
 }  // namespace fabric::lab

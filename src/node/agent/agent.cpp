@@ -312,6 +312,11 @@ void Agent::refresh_put_off() {
 void Agent::refresh(std::size_t slot) {
   Crosspoint& crosspoint = crosspoints_[slot];
   Line& line = lines_[slot];
+  if (line.has_twin && !line.has_played) {  // before it says what it starts on
+    const Crosspoint::Outlook* other = twins_.take_lead(crosspoint.id(), {});
+    if (other != nullptr && is_sound(crosspoint.id(), other->route))
+      crosspoint.follow(era_.epoch, *other, media_.next_frame(crosspoint.id()));
+  }
   crosspoint.adjust_holds();
   line.route = crosspoint.active();
   if (line.has_changeover && line.route != nullptr) changeovers_.at(crosspoint.id()).join();

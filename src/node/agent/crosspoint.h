@@ -74,24 +74,34 @@ class Crosspoint {
 
   // In crosspoint_twin.cpp. What one twin tells the other.
   struct Outlook {
+    struct Coming {
+      SalvoKey key = 0;
+      FrameNumber frame;  // at the soonest
+      bool awaits_pick = false;
+
+      bool operator==(const Coming&) const = default;
+    };
+    using Cut = std::pair<FrameNumber, SalvoKey>;
+
     // The epoch, the timeline's revision, and how many takes it is sure of. The greater is to be believed.
     std::tuple<std::uint64_t, Revision, std::uint32_t> rank;
     Flows route;
     StreamTags tags;
-    FrameNumber last_cut;           // the route has played since
-    FrameNumber next_cut = kNever;  // at the soonest
-    FrameNumber missed = kNever;    // that of the first take to have missed
-    boost::container::small_vector<std::pair<FrameNumber, SalvoKey>, 1>
-        cuts;  // still on its timeline, in order
+    FrameNumber last_cut;                              // the route has played since
+    boost::container::small_vector<Cut, 1> cuts;       // still on its timeline, in order
+    boost::container::small_vector<Coming, 1> coming;  // the first few
+    FrameNumber unlisted = kNever;                     // the soonest that another take may cut
+    FrameNumber missed = kNever;  // that of the first take that it has sent a frame without
 
     bool operator==(const Outlook&) const = default;
   };
   Outlook outlook(std::uint64_t epoch) const;
   bool follow(std::uint64_t epoch, const Outlook& twin, FrameNumber frame);  // returns whether it has changed
+  bool sends_the_same(const Outlook& twin, FrameNumber frame, const Route& route) const;
   void miss_with_twin(FrameNumber missed, FrameNumber next);
-  void withhold() { cut_frame_ = kNever; }  // the frame just chosen, on which no take then fires
+  void set_silent(FrameNumber frame, bool silent);  // after choose()
   bool is_before_twins_cut(FrameNumber frame) const;
-  bool may_miss_word() const;
+  bool may_miss_word(FrameNumber frame, const Route& route) const;
 
   // In agent_hand_over.cpp, which lists every field of a TakeProgress.
   void write_hand_over(pb::OutputHandOver& out) const;
@@ -174,7 +184,7 @@ class Crosspoint {
 
   // In crosspoint_twin.cpp.
   bool leaves_to_twin(std::size_t take, FlowId flow, FrameNumber frame) const;
-  bool copy_cut(std::span<const std::pair<FrameNumber, SalvoKey>> cut);
+  bool copy_cut(std::span<const Outlook::Cut> cut);
   void follow_log();
 
   DestinationId id_;
@@ -200,7 +210,8 @@ class Crosspoint {
   FrameNumber started_;               // an earlier run of this node may have output the frames before it
   FrameNumber starts_;                // the first frame that its first route is fetched for
   FrameNumber last_cut_;
-  FrameNumber follows_from_;  // what is active was taken from the log, which has a cut on this frame
+  FrameNumber silent_from_ = kNever;  // it has left every frame since to its twin
+  FrameNumber follows_from_;          // what is active was taken from the log, which has a cut on this frame
 };
 
 }  // namespace fabric

@@ -39,7 +39,13 @@ void encode(const Crosspoint::Outlook& outlook, pb::TwinWord::Output& out) {
   append_flows(*out.mutable_route(), outlook.route);
   out.mutable_tags()->Add(outlook.tags.begin(), outlook.tags.end());
   out.set_last_cut(outlook.last_cut.value);
-  if (outlook.next_cut != Crosspoint::kNever) out.set_next_cut(outlook.next_cut.value);
+  for (const auto& [key, frame, awaits_pick] : outlook.coming) {
+    pb::TwinWord::Coming& coming = *out.add_coming();
+    coming.set_key(key);
+    coming.set_frame(frame.value);
+    coming.set_awaits_pick(awaits_pick);
+  }
+  if (outlook.unlisted != Crosspoint::kNever) out.set_unlisted(outlook.unlisted.value);
   if (outlook.missed != Crosspoint::kNever) out.set_missed(outlook.missed.value);
   if (outlook.cuts.size() > kCutsInAWord) return;  // some of them would give a false record
   for (const auto& [frame, key] : outlook.cuts) {
@@ -53,7 +59,9 @@ Crosspoint::Outlook decode(const pb::TwinWord::Output& told) {
                               .route = decode_flows(told.route()),
                               .tags = {told.tags().begin(), told.tags().end()},
                               .last_cut = decode_frame(told.last_cut())};
-  if (told.has_next_cut()) outlook.next_cut = decode_frame(told.next_cut());
+  for (const pb::TwinWord::Coming& each : told.coming())
+    outlook.coming.push_back({each.key(), decode_frame(each.frame()), each.awaits_pick()});
+  if (told.has_unlisted()) outlook.unlisted = decode_frame(told.unlisted());
   if (told.has_missed()) outlook.missed = decode_frame(told.missed());
   for (int at = 0; at < std::min(told.cut_frames_size(), told.cut_keys_size()); ++at)
     outlook.cuts.emplace_back(decode_frame(told.cut_frames(at)), told.cut_keys(at));
@@ -87,8 +95,7 @@ void TwinWatch::note(std::uint64_t epoch, const Crosspoint& crosspoint) {
   output.sibling->untold.insert(crosspoint.id());
   // An entry that only records what has happened changes nothing that either twin sends.
   output.sibling->has_news |= own.route != was.route || own.missed != was.missed ||
-                              own.last_cut != was.last_cut ||
-                              std::min(own.next_cut, was.next_cut) != Crosspoint::kNever;
+                              own.last_cut != was.last_cut || !own.coming.empty() || !was.coming.empty();
 }
 
 void TwinWatch::hear(ProcessId from, std::string_view word) {
@@ -124,7 +131,7 @@ void TwinWatch::look(PlantTime now, const std::function<bool(Nanos)>& has_stood_
     still_for_ = span;
   }
   const bool moves = still_for_ < kStillFor;
-  if (moves && now - moved_ > kLongGap) resumed_ = now;
+  if (moves && moved_ != PlantTime{} && now - moved_ > kLongGap) resumed_ = now;
   const bool has_resumed = abs(now - resumed_) < kAnsweredWithin;
   for (auto& [node, sibling] : siblings_) {
     if (!has_resumed || resumed_ == now) sibling.was_alive = sibling.heard > moved_ - timing::kContact;
@@ -136,7 +143,7 @@ void TwinWatch::look(PlantTime now, const std::function<bool(Nanos)>& has_stood_
 const TwinWatch::Outlook* TwinWatch::take_lead(DestinationId id, FrameNumber frame) {
   Output& output = outputs_.at(id);
   if (!output.may_lead) return nullptr;
-  output.may_lead = output.other.last_cut >= frame;
+  output.may_lead = output.other.last_cut >= frame || output.own.route.empty();
   return &output.other;
 }
 
@@ -145,10 +152,10 @@ RouteChoice TwinWatch::choose(Crosspoint& crosspoint, FrameNumber frame, bool ma
   if (may_cut) crosspoint.miss_with_twin(output.other.missed, frame);
   const RouteChoice choice =
       may_cut ? crosspoint.choose(frame, last_chance) : RouteChoice{crosspoint.active()};
-  if (choice.route == nullptr || !may_differ(output, crosspoint, frame, may_cut, *choice.route))
-    return choice;
-  crosspoint.withhold();
-  return {nullptr, !last_chance};
+  if (choice.route == nullptr) return choice;
+  const bool silent = may_differ(output, crosspoint, frame, may_cut, *choice.route);
+  crosspoint.set_silent(frame, silent);
+  return silent ? RouteChoice{nullptr, !last_chance} : choice;
 }
 
 bool TwinWatch::may_differ(const Output& output, const Crosspoint& crosspoint, FrameNumber frame,
@@ -158,10 +165,10 @@ bool TwinWatch::may_differ(const Output& output, const Crosspoint& crosspoint, F
   // It may still hold a link offset of the old source.
   if (still_for_ >= (may_cut ? kStillForNearACut : kStillFor) && sibling.was_alive &&
       abs(now_ - sibling.heard) > (may_cut ? kWordIsMissedNearACut : kWordIsMissed) &&
-      crosspoint.may_miss_word())
+      crosspoint.may_miss_word(frame, route))
     return true;
   return output.own.rank < output.other.rank && abs(now_ - output.said) <= kWordLife &&
-         (frame >= output.other.next_cut || !std::ranges::equal(route, output.other.route));
+         !crosspoint.sends_the_same(output.other, frame, route);
 }
 
 Nanos TwinWatch::poll(PlantTime now) {
@@ -178,7 +185,9 @@ Nanos TwinWatch::poll(PlantTime now) {
     if (repeats) {
       std::vector<DestinationId> behind;
       std::ranges::copy_if(sibling.shared, std::back_inserter(behind), [&](DestinationId id) {
-        return outputs_.at(id).other.rank < outputs_.at(id).own.rank;
+        const Output& output = outputs_.at(id);
+        return output.other.rank < output.own.rank ||
+               (!output.own.route.empty() && output.other.route != output.own.route);
       });
       tell(now, node, behind, true);
       sibling.repeated = now;

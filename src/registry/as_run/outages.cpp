@@ -170,13 +170,15 @@ void Outages::note_lone_runs(Nanos older_than) {
     const auto other = accounts_.find(plant_.processes[output.other_than(from)].name);
     const std::int64_t begins = epoch_ns(due_by(output, run->first_frame(), run->first_offset()));
     const std::int64_t ends = epoch_ns(due_by(output, run->last_frame() + 1, run->end_offset()));
-    // From its first frame, and from wherever the other's account breaks off.
+    // From its first frame, and from wherever the other's account breaks off. The other may play on until its
+    // next report is due, so a mark must outlast that. A stall's line speaks only of this node.
+    const std::int64_t in_doubt = run->mark() == 0 ? 0 : timing::kReportPeriod.count();
     std::vector<std::int64_t> firsts;
     bool is_covered = false;
     for (const Stretch& each :
          other == accounts_.end() ? std::span<const Stretch>() : other->second.stretches()) {
       is_covered |= each.from <= begins && begins < each.through;
-      if (begins < each.through && each.through <= ends)
+      if (begins < each.through && each.through + in_doubt <= ends)
         firsts.push_back(first_due(output, decode_time(each.through)).value);
     }
     if (!is_covered) firsts.push_back(run->first_frame());

@@ -128,6 +128,57 @@ TEST_F(Takes, OneWhoseFrameWasWrittenBeforeAStallMisses) {
   EXPECT_EQ(misses().size(), 1);
 }
 
+// The other twin, which cut to flows 2 and 3 on frame 105.
+Crosspoint::Outlook twin_that_cut(Revision revision) {
+  return {.rank = {0, revision, 2}, .route = {2, 3}, .last_cut = {105}, .cuts = {{{105}, 1}}};
+}
+
+TEST_F(Takes, ATwinThatMissedOneRecordsTheOthersCut) {
+  play_through(107);
+  push({take(1, 105, {2, 3})});
+  ASSERT_EQ(misses().size(), 1);
+  EXPECT_TRUE(crosspoint.follow(0, twin_that_cut(2), next));
+  EXPECT_EQ(play_through(108), (Route{2, 3}));
+  EXPECT_EQ(report().takes_size(), 0);  // it went as foretold
+  EXPECT_FALSE(crosspoint.needs_new_frame());
+}
+
+TEST_F(Takes, ATwinThatLacksOnePlaysTheOthersRouteUntilItComes) {
+  play_through(107);
+  EXPECT_TRUE(crosspoint.follow(0, twin_that_cut(2), next));
+  EXPECT_EQ(play_through(200), (Route{2, 3}));
+  push({take(1, 105, {2, 3})});
+  EXPECT_TRUE(crosspoint.follow(0, twin_that_cut(2), next));
+  EXPECT_EQ(report().takes_size(), 0);
+  EXPECT_FALSE(crosspoint.needs_new_frame());
+}
+
+TEST_F(Takes, ATwinDoesNotStartOnOneThatTheOtherHasNotCut) {
+  Crosspoint started{0, spec, media(), counts};
+  started.update({.revision = 1, .base = {0, 1}, .takes = {take(1, 90, {2, 3})}});
+  EXPECT_TRUE(started.follow(0, {.rank = {0, 1, 1}, .route = {0, 1}, .last_cut = {50}}, next));
+  EXPECT_EQ(*started.active(), (Route{0, 1}));
+  EXPECT_TRUE(started.needs_new_frame());
+}
+
+TEST_F(Takes, ATwinDoesNotFollowOneThatCutBeforeItDid) {
+  push({take(2, 106, {4, 5})});
+  play_through(107);
+  EXPECT_FALSE(crosspoint.follow(0, twin_that_cut(9), next));
+  EXPECT_EQ(play_through(108), (Route{4, 5}));
+}
+
+TEST_F(Takes, ATwinThatIsBehindCutsOnlyIfBothHoldTheSameFrame) {
+  push({take(1, 105, {2, 3})});
+  const auto sends = [&](SalvoKey key, std::int64_t frame) {
+    return crosspoint.sends_the_same({.route = {0, 1}, .coming = {{key, {frame}}}}, {105}, {2, 3});
+  };
+  EXPECT_TRUE(sends(1, 105));
+  EXPECT_FALSE(sends(1, 104));
+  EXPECT_FALSE(sends(1, 106));
+  EXPECT_FALSE(sends(2, 105));
+}
+
 TEST_F(Takes, AnAbsentSourceLeavesTheOldOnePlayingAfterAStall) {
   next = {110};
   skipped = 10;
