@@ -73,6 +73,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Committing at once, and picking the frame late](picking.md), with [`picking`](../experiments/picking)
 - [Twins, and a pool](twins.md)
 - [Twins tell each other what they hold](twins-word.md)
+- [Twins at scale, and following the other](twins-at-scale.md)
 - [Arming a salvo where the forecast is in doubt](arming.md), with [`arming`](../experiments/arming)
 - [Takes across long links](far-takes.md)
 - [A salvo's timeline, and what was taken out of it](take-timeline.md), with [`take-timeline`](../experiments/take-timeline)

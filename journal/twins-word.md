@@ -1,5 +1,7 @@
 # Twins tell each other what they hold
 
+[Later work](twins-at-scale.md) replaced the lease, the late cut and the steady words that are described here.
+
 ## The problem
 
 A [twin](twins.md) whose control was held up while its media flowed sent the old source past a cut, until its lease ended. It also fired takes while it was silent, so the history had cuts that no receiver saw.

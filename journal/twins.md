@@ -46,8 +46,8 @@ So twins are the recommended way. `twin` on only some destinations gives the poo
 
 ## Left to do
 
-- The rows of [the known issues](../docs/known-issues.md). Seeds from 2,480,000,000,000 have twins, and about one in thirty fails.
-- A run that one twin began while the other played is not logged if the other then dies, until its next reminder. Each twin's levels are proven aligned only among themselves, so a receiver could join one's picture to the other's sound.
+- The rows of [the known issues](../docs/known-issues.md), and [what came of scale](twins-at-scale.md).
+- Each twin's levels are proven aligned only among themselves, so a receiver could join one's picture to the other's sound.
 - `fabric check`, `drain`, `why`, automatic link offsets and a forced recovery look only at `node`.
 - Flows do not yet leave a slow router.
 

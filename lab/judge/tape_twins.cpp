@@ -22,7 +22,8 @@ class Cursor {
   void move_to(std::int64_t frame) {
     while (!runs_.empty() && runs_.front().end <= frame) runs_ = runs_.subspan(1);
     run = !runs_.empty() && runs_.front().frame <= frame ? &runs_.front() : nullptr;
-    if (run != nullptr && run->route_known && std::exchange(route_, run->route) != run->route)
+    // By its flows, since the same route after a silence is no cut.
+    if (run != nullptr && run->route_known && !std::ranges::equal(std::exchange(route_, route()), route()))
       since = run->frame;
   }
 
@@ -48,7 +49,7 @@ class Cursor {
 
  private:
   std::span<const FrameSpan> runs_;
-  std::uint32_t route_ = ~0U;
+  std::span<const FlowId> route_;
 };
 
 bool differ(const Cursor& one, const Cursor& other, std::size_t levels) {
@@ -105,6 +106,8 @@ void Tape::merge(const Tape& twin) {
     // Of a frame that was not sent at all, a receiver sees no source.
     const bool is_withheld = !run.was_read() || std::cmp_equal(std::popcount(run.marked_levels), levels_);
     if (is_withheld && other.run != nullptr && other.since > best.since) route = other.route();
+    // Nor does it see an old one come back, where the twin that had cut has stopped.
+    if (is_withheld && other.run == nullptr && other.since > best.since) run.route_known = false;
     run.route_known = run.route_known && std::ranges::count(route, kUnknownFlow) == 0;
     append(best.tape, run, route, frame, end);
     frame = end;

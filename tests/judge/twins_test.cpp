@@ -9,7 +9,7 @@ namespace fabric::lab {
 namespace {
 
 // One character a frame: a and b are clean frames of two sources, A and B marked ones, l is a late b, x a
-// corrupt one, and - none. The answer has ! where the twins differ.
+// corrupt one, and - none. The answer has ! where the twins differ. A ? names no source.
 std::string merge_of(std::string_view first, std::string_view second) {
   const Destination destination{
       .rate = {50, 1}, .link_offset = 40ms, .levels = SharedList(std::vector<Level>(1))};
@@ -17,12 +17,12 @@ std::string merge_of(std::string_view first, std::string_view second) {
     Tape tape(destination);
     for (std::size_t at = 0; at < frames.size(); ++at) {
       const char each = frames[at];
-      const bool marked = each == 'A' || each == 'B';
+      const bool marked = each == 'A' || each == 'B' || each == '?';
       const Flaw flaw = marked        ? Flaw::marked
                         : each == 'l' ? Flaw::late
                         : each == 'x' ? Flaw::corrupt
                                       : Flaw::none;
-      const FlowId flow = each == 'a' || each == 'A' ? 0 : 1;
+      const FlowId flow = each == '?' ? kUnknownFlow : each == 'a' || each == 'A' ? 0 : 1;
       const auto frame = static_cast<std::int64_t>(at + 1);
       const TrueTime due{tape.grid().due(frame)};
       if (each != '-')
@@ -42,7 +42,7 @@ std::string merge_of(std::string_view first, std::string_view second) {
                                        {Flaw::corrupt, 'x'},
                                        {Flaw::mixed, '!'},
                                        {Flaw::skipped, '-'}};
-    frames.append(run.end - run.frame, letters.at(run.flaw));
+    frames.append(run.end - run.frame, run.was_read() && !run.route_known ? '?' : letters.at(run.flaw));
   }
   return frames;
 }
@@ -63,6 +63,11 @@ TEST(MergedTwins, AnOldSourcePastTheCutSpoilsTheFrame) { expect_merge("aabbb", "
 
 TEST(MergedTwins, AnOldSourceThatIsNotSentSpoilsNothing) { expect_merge("aab-b", "aaAAb", "aabBb"); }
 
+TEST(MergedTwins, AnOldSourceComesBackOnlyIfItIsSent) {
+  expect_merge("ab", "aAAa", "ab?a");
+  expect_merge("abBBB", "a?AAa", "abBBa");
+}
+
 TEST(MergedTwins, ACleanCopyDoesNotHideACorruptOne) { expect_merge("bbb", "bxb", "bxb"); }
 
 TEST(MergedTwins, AFallBackToTheOldSourceIsSeen) { expect_merge("ab-b", "aaab", "a!ab"); }
@@ -80,11 +85,11 @@ TEST(JudgedTwins, ProtectionIsFalseOnlyIfEachHasALossyPlane) {
       loss.links.push_back(stage.plant().processes[stage.plant().process_ids.at(node)].ports[0].link);
     stage.judge().note(loss);
     stage.play(200);
-    stage.status(190, "live", "cam1", "both", "");
+    stage.status(190, "live", "cam1", "both", "");  // mon3 has no twin
     return kinds(stage.finish());
   };
   EXPECT_THAT(judged({"out", "in2"}), testing::Contains("false_protection"));
-  EXPECT_THAT(judged({"out"}), testing::IsEmpty());
+  EXPECT_THAT(judged({"out"}), testing::Not(testing::Contains("false_protection")));
 }
 
 TEST(JudgedTwins, ATakeWasStoppedUnplayedOnlyIfBothWereDown) {

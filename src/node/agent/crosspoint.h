@@ -91,7 +91,7 @@ class Crosspoint {
     boost::container::small_vector<Cut, 1> cuts;       // still on its timeline, in order
     boost::container::small_vector<Coming, 1> coming;  // the first few
     FrameNumber unlisted = kNever;                     // the soonest that another take may cut
-    FrameNumber missed = kNever;  // that of the first take that it has sent a frame without
+    FrameNumber missed = kNever;  // that of the last take that it has sent a frame without
 
     bool operator==(const Outlook&) const = default;
   };

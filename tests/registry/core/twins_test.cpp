@@ -51,7 +51,7 @@ TEST_P(TwinNodes, OneThatMissedTakesFollowsTheOtherWithNoPutBack) {
   cut_off_control();
   take("mon1", "cam2");
   run(3s);
-  EXPECT_EQ(source_on(troubled), "cam1");
+  EXPECT_EQ(source_on(troubled), "cam2");  // on the other's word
   tap = {};
   run(1s);
   EXPECT_EQ(source_on(troubled), "cam2");
