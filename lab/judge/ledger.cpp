@@ -387,8 +387,9 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     name_frame(take, named);
     if (named != planned) take.why_rescheduled = text(field(routes[i], "reason"));
     if (state >= Take::State::failed) {
-      take.withdrawn_on =
-          was_bounded ? std::max(planned, named) : std::min(take.withdrawn_on.value_or(named), named);
+      // A pick is sooner than the bound that it had when it was withdrawn, which does not become a new frame.
+      const std::int64_t had = take.withdrawn_on.value_or(was_bounded ? take.named.back() : named);
+      take.withdrawn_on = was_bounded ? std::max({planned, named, had}) : std::min(had, named);
     }
     take.blames_source |=
         state == Take::State::failed && text(field(routes[i], "reason")).starts_with("its source was absent");

@@ -47,7 +47,7 @@ void abridge(DestinationId destination, const Timeline& timeline, Revision since
   encode_base(destination, timeline, out);
   if (!whole) out.mutable_order()->Reserve(static_cast<int>(timeline.takes.size()));
   for (const Take& take : timeline.takes) {
-    if (whole || take.named_by > since || take.closing || take.is_open() || take.instant != PlantTime{}) {
+    if (whole || take.named_by > since || take.closing || take.is_open()) {
       pb::Take& sent = *out.add_takes();
       encode(take, sent);
       sent.set_late(is_late(take));

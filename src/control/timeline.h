@@ -60,7 +60,6 @@ struct Take {
   // An open take's entry only bounds its frame, by this instant and `frame`. It cuts on the one that is
   // picked, and is open until the log holds that (docs/salvo-protocol.md).
   PlantTime opens;
-  PlantTime instant;   // of a cue that an open take may pass; at a node, also that of a pick
   bool alone = false;  // its salvo has one node, which picks for itself
   bool early = false;  // a pick has given it `frame`, and its salvo's record may have another
 
@@ -150,25 +149,22 @@ inline void fold(Timeline& timeline, const Take& take, PlantTime due) {
   timeline.cut = cut_after(timeline.cut, due);
 }
 
-// Gives a take the instant that was picked, and its frame for that. Takes that were asked for at once keep
-// their order, so any before it move to that place too, where it takes their levels over. They keep their
-// frames, as if they had been rescheduled. All of them pass the cues for later instants. So whichever order
-// picks come in, a node and the log end with the same timeline. `moved` is called for each of those others.
+// Gives a take the frame that was picked. Takes that were asked for at once keep their order, so any before
+// it move to that place too, where it takes their levels over. They keep their frames, as if they had been
+// rescheduled. So whichever order picks come in, a node and the log end with the same timeline. `moved` is
+// called for each of those others. The leader picks no frame that would pass a cue, but it may a repair.
 template <class Moved>
-void bring_forward(Timeline& timeline, Revision entry, PlantTime time, FrameNumber frame, Moved moved) {
+void bring_forward(Timeline& timeline, Revision entry, FrameNumber frame, Moved moved) {
   const auto own = std::ranges::find(timeline.takes, entry, &Take::entry);
   if (own == timeline.takes.end()) return;
   own->frame = std::min(own->frame, frame);
   if (own->place < frame) return;
-  const auto is_later_cue = [&](const Take& take) {
-    return !take.immediate && (take.place > frame || (take.place == frame && take.instant > time));
-  };
   for (auto take = timeline.takes.begin(); take <= own; ++take) {
     if (!take->immediate || (take != own && take->place <= frame)) continue;
     take->place = frame;
     if (take != own) moved(*take);
     auto to = take;
-    while (to != timeline.takes.begin() && is_later_cue(to[-1])) --to;
+    while (to != timeline.takes.begin() && to[-1].place > frame) --to;
     std::rotate(to, take, take + 1);
   }
 }

@@ -95,6 +95,26 @@ TEST(Withdrawals, AnotherFrameIsNoNewOneOnlyIfItsEntryBoundedThat) {
   EXPECT_TRUE(is_renamed(200, bound));
 }
 
+TEST(Withdrawals, TheBoundThatATakeWasWithdrawnWithIsNoNewFrameOnceItsPickIsKnown) {
+  const auto is_renamed = [](bool is_shown, std::int64_t last) {
+    Stage stage;
+    stage.post("a", 10, "accepted", 50, {{"mon1", "cam2", "accepted", 65}});
+    if (is_shown) stage.ask("DELETE", "a", 20, "accepted", 50, {{"mon1", "cam2", "cancelled", 65}});
+    stage.ask("GET", "a", 200, "accepted", 50,
+              {{.destination = "mon1",
+                .source = "cam2",
+                .state = "cancelled",
+                .rescheduled_to = 55,
+                .reason = "it cut on a frame that was picked while its node was out of touch"}});
+    if (last != 0) stage.ask("GET", "a", 250, "accepted", 50, {{"mon1", "cam2", "cancelled", last}});
+    return std::ranges::count(cut_on(stage, 300), "withdrawn_renamed") != 0;
+  };
+  for (const bool is_shown : {true, false}) {
+    EXPECT_FALSE(is_renamed(is_shown, 0));
+    EXPECT_TRUE(is_renamed(is_shown, 66));
+  }
+}
+
 // Two takes name frame 50, and the second wins it.
 TEST(AsRun, NamesOnlyTheTakeThatPlayedWithItsSourcesAndFrame) {
   const auto judged = [](const std::string& id, const std::string& from, const std::string& to,

@@ -18,14 +18,12 @@ Levels levels_of(const Take& take) {
   return levels;
 }
 
-// An open take keeps the instant that was picked, to hold it again in the next timeline.
-void hold_pick(Timeline& timeline, SalvoKey key, PlantTime time, FrameNumber frame) {
+void hold_pick(Timeline& timeline, SalvoKey key, FrameNumber frame) {
   const auto take = std::ranges::find(timeline.takes, key, &Take::key);
   if (take == timeline.takes.end() || !take->is_open()) return;
   take->early = true;
   take->late = false;
-  take->instant = time;
-  bring_forward(timeline, take->entry, time, frame, [](Take&) {});
+  bring_forward(timeline, take->entry, frame, [](Take&) {});
 }
 
 }  // namespace
@@ -40,16 +38,24 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
 void Crosspoint::update(Timeline timeline, PlantTime now) {
   if (timeline.revision <= timeline_.revision) return;
   for (const Take& held : std::span(timeline_.takes.data(), runs_.size())) {
-    if (held.is_open() && held.instant != PlantTime{})
-      hold_pick(timeline, held.key, held.instant, held.frame);
+    if (held.is_open() && held.early) hold_pick(timeline, held.key, held.frame);
   }
   replace_timeline(std::move(timeline), now);
 }
 
 void Crosspoint::pick(SalvoKey key, PlantTime time, PlantTime now) {
   Timeline timeline = timeline_;
-  hold_pick(timeline, key, time, first_due(spec_, time));
+  hold_pick(timeline, key, first_due(spec_, time));
   replace_timeline(std::move(timeline), now);
+}
+
+void Crosspoint::recall_pick(SalvoKey key, FrameNumber frame) {
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (timeline_.takes[i].key == key && has_fired(i)) runs_[i].held_frame = frame;
+  }
+  for (std::size_t i = 0; i < dropped_.size(); ++i) {
+    if (timeline_.withdrawn[i].key == key) dropped_[i].held_frame = frame;
+  }
 }
 
 const Take* Crosspoint::find_open(SalvoKey key) const {

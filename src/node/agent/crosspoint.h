@@ -30,6 +30,7 @@ class Crosspoint {
   void update(Timeline timeline, PlantTime now = {});
   void accept_vouching(const pb::Timeline& older);         // a timely push wins, whichever comes first
   void pick(SalvoKey key, PlantTime time, PlantTime now);  // of an open take
+  void recall_pick(SalvoKey key, FrameNumber frame);       // on which an earlier run cut it
   void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue = {},
             bool armed = false);
   bool revoke_hint(SalvoKey key);  // returns whether it had one

@@ -98,12 +98,13 @@ pb::TakeReport& Crosspoint::add_report(SalvoKey key, const TakeProgress& run, pb
   reported.set_key(key);
   reported.set_state(static_cast<std::uint32_t>(run.state));
   if (run.state == TakeState::skipped) append_flows(*reported.mutable_from(), run.from);
+  if (run.held_frame && (has_aired(run.state) || is_one_of(run.state, {TakeState::unknown, TakeState::lost})))
+    reported.set_held_frame(run.held_frame->value);
   if (!has_aired(run.state)) return reported;
   append_flows(*reported.mutable_from(), run.from);
   append_flows(*reported.mutable_to(), run.to);
   reported.set_frame(run.frame.value);
   reported.set_due(epoch_ns(run.due));
-  if (run.held_frame) reported.set_held_frame(run.held_frame->value);
   return reported;
 }
 

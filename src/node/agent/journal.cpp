@@ -40,7 +40,13 @@ std::vector<pb::Blemish> Journal::open(JournalDisk disk, const Plant& plant) {
   }
   if (!recalled_.has_position()) recalled_.clear_timelines();  // it may lack their cuts too
   for (const pb::Timeline& timeline : recalled_.timelines()) {
-    for (const pb::Take& take : timeline.takes()) recalled_takes_.emplace(timeline.destination(), take.key());
+    const DestinationId id = timeline.destination();
+    for (const pb::Take& take : timeline.takes()) {
+      recalled_takes_.emplace(id, take.key());
+      if (take.opens() != 0 && id < plant.destinations.size() &&
+          recalled_marks_.contains(mark_of(plant.destinations[id], take.key(), FrameNumber{take.place()})))
+        recalled_picks_[{id, take.key()}] = FrameNumber{take.place() + take.delay()};
+    }
   }
   aside_ = disk.aside;
   if (aside_) file_ = std::make_shared<JournalFile>(std::move(disk), recalled_);
@@ -51,11 +57,19 @@ std::vector<pb::Blemish> Journal::open(JournalDisk disk, const Plant& plant) {
 void Journal::recall(const Destination& destination, DestinationId id, Timeline& timeline) const {
   if (recalled_marks_.empty() && recalled_takes_.empty()) return;
   for (Take& take : timeline.takes) {
-    take.aired = take.aired || recalled_marks_.contains(mark_of(destination, take.key, take.place));
+    take.aired = take.aired || recalled_picks_.contains({id, take.key}) ||
+                 recalled_marks_.contains(mark_of(destination, take.key, take.place));
     take.unaired = !take.aired && recalled_takes_.contains({id, take.key});
   }
   for (Withdrawal& each : timeline.withdrawn)
-    each.aired = recalled_marks_.contains(mark_of(destination, each.key, first_due(destination, each.due)));
+    each.aired = recalled_picks_.contains({id, each.key}) ||
+                 recalled_marks_.contains(mark_of(destination, each.key, first_due(destination, each.due)));
+}
+
+void Journal::recall_picks(Crosspoint& crosspoint) const {
+  for (auto each = recalled_picks_.lower_bound({crosspoint.id(), 0});
+       each != recalled_picks_.end() && each->first.first == crosspoint.id(); ++each)
+    crosspoint.recall_pick(each->first.second, each->second);
 }
 
 void Journal::note_era() {

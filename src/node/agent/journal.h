@@ -24,6 +24,9 @@ class Journal {
   // Marks the takes that an earlier run aired, and those that it held and did not.
   void recall(const Destination& destination, DestinationId id, Timeline& timeline) const;
 
+  // Gives it the frames on which an earlier run cut open takes, since no replica may know them.
+  void recall_picks(Crosspoint& crosspoint) const;
+
   void set_on_air(bool on_air) { is_on_air_ = on_air; }  // in a hand-over, the file is the other process's
 
   void note_era();
@@ -51,6 +54,7 @@ class Journal {
   pb::JournalEntry recalled_;
   std::set<std::uint64_t> recalled_marks_;
   std::set<std::pair<DestinationId, SalvoKey>> recalled_takes_;
+  std::map<std::pair<DestinationId, SalvoKey>, FrameNumber> recalled_picks_;
 
   Changes changes_;
   std::map<DestinationId, Marks> aired_;  // of the takes that are still on their timelines

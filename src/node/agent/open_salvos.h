@@ -43,7 +43,8 @@ class OpenSalvos {
     Revision entry = 0;
     PlantTime opens;
     bool alone = false;
-    bool mute = false;  // an earlier run of this node may have spoken for it, or held a pick
+    bool mute = false;      // an earlier run of this node may have spoken for it, or held a pick
+    bool is_asked = false;  // by a leader that did not propose it
     std::vector<DestinationId> destinations;
     std::size_t secured = 0;  // how many of those have their media
     PlantTime first_offer;    // if it is alone: the first instant that it could have picked
@@ -59,6 +60,7 @@ class OpenSalvos {
   void pick_alone(Salvo& salvo, PlantTime time);
   bool hold(Salvo& salvo, PlantTime time);
   bool is_ready(Salvo& salvo);
+  void say(const pb::Ready& word);
 
   const Plant* const& plant_;
   const MediaAccess& media_;

@@ -10,18 +10,16 @@ class OpenAnswers {
  public:
   explicit OpenAnswers(const Context& context) : context_(context) {}
 
-  // Calls `done(answer())`, at once unless that salvo is open, and `reassure` until then. `at_once` if the
-  // request is known to have asked for no frame.
+  // Calls `done(answer())`, at once unless that salvo is open, and `reassure` until then.
   void add(const std::string& id, SteadyTime deadline, const SalvoCallback& done,
-           const std::function<SharedResult()>& answer, const std::function<void()>& reassure = {},
-           bool at_once = false) {
-    if (!is_open(id, at_once)) return done(answer());
-    waiting_.push_back({id, deadline, done, answer, reassure, at_once});
+           const std::function<SharedResult()>& answer, const std::function<void()>& reassure = {}) {
+    if (!is_open(id)) return done(answer());
+    waiting_.push_back({id, deadline, done, answer, reassure});
   }
 
   void answer_those_due() {
     for (Waiting& each : std::exchange(waiting_, {})) {
-      if (context_.same_plant() && !is_open(each.id, each.at_once)) {
+      if (context_.same_plant() && !is_open(each.id)) {
         each.done(each.answer());
       } else if (context_.steady() >= each.deadline) {
         each.done(no_answer(each.id));
@@ -41,12 +39,11 @@ class OpenAnswers {
     SalvoCallback done;
     std::function<SharedResult()> answer;
     std::function<void()> reassure;
-    bool at_once = false;
   };
 
   // After a change of leader, a later salvo may yet turn out to have been picked for a sooner frame. It would
   // then have replaced a route of this one.
-  bool is_open(const std::string& id, bool at_once) const {
+  bool is_open(const std::string& id) const {
     const auto salvo = context_.state.history().record(digest(id));
     if (!salvo) return false;
     const auto leaves_it_open = [&](const Take& take) {
@@ -54,8 +51,6 @@ class OpenAnswers {
              (take.entry == salvo->entry || (take.entry > salvo->entry && take.opens < salvo->result.time));
     };
     return std::ranges::any_of(salvo->result.routes, [&](const RouteResult& route) {
-      // Its node may have picked a frame before it heard of the cancel.
-      if (at_once && route.state == TakeState::withdrawn) return context_.time() < salvo->result.time;
       if (!is_pending(route.state) || route.destination >= context_.state.destinations()) return false;
       const Timeline& timeline = context_.state.timeline(route.destination);
       const Take* own = timeline.find(salvo->entry, route.frame);

@@ -32,6 +32,7 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
   forget(key);
   Salvo& salvo = salvos_[key] = {.opens = opens, .bound = result.time, .alone = alone, .turn = entry};
   turns_ = std::max(turns_, entry);
+  const bool is_logged = context_.state.history().knows(key);
   for (const RouteResult& route : result.routes) {
     if (!is_pending(route.state) || route.destination == kNoDestination) continue;
     for (const ProcessId node : context_.plant.destinations[route.destination].nodes()) {
@@ -39,7 +40,13 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
       open_[route.destination].push_back(key);
     }
     for (const Take& take : context_.state.timeline(route.destination).takes) {
-      if (take.immediate && !take.is_open() && take.entry < entry && take.place <= route.frame)
+      if (take.place > route.frame) break;
+      // An earlier leader may have let a cue in ahead of it.
+      const bool is_cue = is_logged && !take.immediate && !take.repair && take.entry > entry;
+      if (const auto cue = is_cue ? context_.state.history().record(take.key) : nullptr;
+          cue && cue->result.time < result.time)
+        salvo.after = std::max(salvo.after, cue->result.time + 1ns);
+      if (take.immediate && !take.is_open() && take.entry < entry)
         salvo.after = std::max(salvo.after,
                                due_at(context_.plant.destinations[route.destination], take.place - 1) + 1ns);
     }
@@ -77,6 +84,7 @@ void Picker::find_all() {
       Salvo& salvo = add(take.key, record->result, take.opens, take.alone, take.entry);
       salvo.last_call = std::max(salvo.last_call, context_.steady() + 2 * timing::kLastCall +
                                                       2 * context_.transit.to_farthest_node(context_.self));
+      salvo.next_question = context_.steady() + timing::kLastCall;
       tell(take.key, salvo);
     }
   }
@@ -114,16 +122,34 @@ PlantTime Picker::last_bound(const SalvoRequest& request) {
   return last;
 }
 
-bool Picker::may_pass(const SalvoRequest& cue) {
+std::set<SalvoKey> Picker::passing(const SalvoRequest& cue) {
   find_all();
-  const auto may_be_sooner = [&](SalvoKey key) {
-    const Salvo& salvo = salvos_.at(key);
-    return salvo.alone && !salvo.picked && *cue.frame <= frame_from(salvo.bound, context_.plant.house_rate);
-  };
-  return !open_.empty() && std::ranges::any_of(cue.routes, [&](const RouteRequest& route) {
-    const auto open = open_.find(route.destination);
-    return open != open_.end() && std::ranges::any_of(open->second, may_be_sooner);
-  });
+  std::set<SalvoKey> keys;
+  for (std::size_t i = 0; !open_.empty() && i < cue.routes.size(); ++i) {
+    const auto open = open_.find(cue.routes[i].destination);
+    if (open == open_.end()) continue;
+    for (const SalvoKey key : open->second) {
+      const Salvo& salvo = salvos_.at(key);
+      if (!salvo.picked && *cue.frame < frame_from(salvo.bound, context_.plant.house_rate)) keys.insert(key);
+    }
+  }
+  return keys;
+}
+
+bool Picker::may_pass(const SalvoRequest& cue) { return !passing(cue).empty(); }
+
+// A salvo that only this leader can pick comes after the cue, and not on its instant, where it would be the
+// earlier of the two. Any other may have a pick already, so the log must have its place before it has the
+// cue.
+void Picker::make_way(const SalvoRequest& cue) {
+  for (const SalvoKey key : passing(cue)) {
+    Salvo& salvo = salvos_.at(key);
+    if (salvo.own && !salvo.alone) {
+      salvo.after = std::max(salvo.after, frame_start(*cue.frame, context_.plant.house_rate) + 1ns);
+    } else {
+      name(key, salvo, {salvo.bound, Picked::BOUND, context_.self}, salvo.own);
+    }
+  }
 }
 
 void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
@@ -139,6 +165,8 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
     pb::Control question = word_of(key, salvo);
     return context_.channel.send_urgent(node, question);
   }
+  party.promised = !salvo.alone;
+  if (ready.only_promises()) return;
   if (!std::exchange(party.ready, true)) {
     const PlantTime now = context_.time();
     score_forecast(context_, salvo.forecast, node, ready);
@@ -167,6 +195,14 @@ bool Picker::is_awaited(const Salvo& salvo, ProcessId node) const {
   if (salvo.own && has_ready_twins(salvo, node)) return false;
   return !party.ready && (!salvo.own || !is_past_waiting_for(context_, node) ||
                           std::ranges::any_of(party.destinations, follows_open));
+}
+
+// A node that is not ready answers only when it is asked, and may not have had the entry the first time.
+void Picker::ask_for_promises(SalvoKey key, Salvo& salvo) {
+  if (salvo.own || salvo.alone || context_.steady() < salvo.next_question) return;
+  salvo.next_question = context_.steady() + timing::kLastCall;
+  if (!std::ranges::all_of(salvo.parties, [](const auto& each) { return each.second.promised; }))
+    tell(key, salvo);
 }
 
 void Picker::decide(SalvoKey key, Salvo& salvo) {
@@ -264,20 +300,38 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
 }
 
 // The soonest instant that a node which was not heard may hold. If the salvo had a later one, that node's
-// route could turn out to have cut before it. But it must keep its place behind the takes before it.
+// route could turn out to have cut before it. But it must keep its place behind the salvos before it.
 PlantTime Picker::soonest_unheard(SalvoKey key, const Salvo& salvo) const {
   PlantTime time = salvo.opens;
   for (const auto& [node, party] : salvo.parties) {
     for (const DestinationId id : party.destinations) {
       for (const Take& take : context_.state.timeline(id).takes) {
         if (take.key == key) break;
-        time = std::max(time,
-                        due_at(context_.plant.destinations[id], take.place - (take.immediate ? 1 : 0)) + 1ns);
+        const auto record = take.repair ? nullptr : context_.state.history().record(take.key);
+        if (!record) continue;
+        const auto other = salvos_.find(take.key);
+        const PlantTime dated =
+            other != salvos_.end() && other->second.picked ? other->second.dated : record->result.time;
+        const PlantTime placed = due_at(context_.plant.destinations[id], take.place - 1) + 1ns;
+        const bool is_later_cue = !salvo.own && take.entry > salvo.turn;
+        time = std::max(time, take.immediate ? std::min(dated, placed) : dated + (is_later_cue ? 1ns : 0ns));
       }
     }
   }
   const Rate house = context_.plant.house_rate;
   return std::min(frame_start(frame_from(time, house), house), salvo.bound);
+}
+
+void Picker::note_unheard(SalvoKey key, const Salvo& salvo, Picked& picked) const {
+  std::set<DestinationId> unheard;
+  for (const auto& [node, party] : salvo.parties) {
+    if (!party.promised) unheard.insert(party.destinations.begin(), party.destinations.end());
+  }
+  if (unheard.empty()) return;
+  picked.mutable_unheard()->Add(unheard.begin(), unheard.end());
+  const PlantTime soonest = soonest_unheard(key, salvo);
+  picked.set_soonest_time(epoch_ns(soonest));
+  picked.set_soonest_frame(frame_from(soonest, context_.plant.house_rate).value);
 }
 
 // Of two open salvos for one destination, the later must not be picked for a sooner frame once the other has
@@ -313,11 +367,7 @@ void Picker::name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes) {
   picked.set_made(epoch_ns(context_.time()));
   picked.set_cause(choice.cause);
   picked.set_node(choice.node);
-  if (choice.cause == Picked::BOUND && (salvo.alone || !salvo.own)) {
-    const PlantTime unheard = soonest_unheard(key, salvo);
-    picked.set_soonest_time(epoch_ns(unheard));
-    picked.set_soonest_frame(frame_from(unheard, context_.plant.house_rate).value);
-  }
+  if (choice.cause == Picked::BOUND && (salvo.alone || !salvo.own)) note_unheard(key, salvo, picked);
   const bool has_waited = !salvo.called_off && (salvo.own || time == salvo.bound);
   for (const auto& [node, party] : salvo.parties) {
     if (has_ready_twins(salvo, node)) continue;
@@ -327,12 +377,14 @@ void Picker::name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes) {
       warning.set_reason(describe_unready(context_.plant, node) + ", so it may cut later than the rest");
     }
   }
+  const PlantTime dated = picked.unheard().empty() ? time : decode_time(picked.soonest_time());
   const auto close = [this, key] {
     if (const auto found = salvos_.find(key); found != salvos_.end()) release(key, found->second);
     on_closed_();
   };
   if (!proposals_.propose(entry, close)) return;
   salvo.picked = time;
+  salvo.dated = dated;
   if (tells_nodes) tell(key, salvo);
   if (!salvo.called_off && !salvo.closed) keep_order(key, salvo);
 }
@@ -380,9 +432,18 @@ SteadyTime Picker::poll() {
     return salvo.closed && (context_.time() > salvo.picked || context_.steady() > salvo.last_call);
   });
   SteadyTime next = SteadyTime::max();
-  for (auto& [key, salvo] : salvos_) {
-    if (!salvo.picked) decide(key, salvo);
-    if (!salvo.picked) next = std::min(next, std::max(salvo.last_call, context_.steady() + 1ms));
+  // In the log's order, since one that is given up on is dated by those before it.
+  boost::container::small_vector<std::pair<std::uint64_t, SalvoKey>, 16> undecided;
+  for (const auto& [key, salvo] : salvos_) {
+    if (!salvo.picked) undecided.emplace_back(salvo.turn, key);
+  }
+  std::ranges::sort(undecided);
+  for (const auto& [turn, key] : undecided) {
+    Salvo& salvo = salvos_.at(key);
+    decide(key, salvo);
+    if (salvo.picked) continue;
+    ask_for_promises(key, salvo);
+    next = std::min(next, std::max(salvo.last_call, context_.steady() + 1ms));
   }
   return next;
 }

@@ -4,6 +4,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "registry/core/proposals.h"
 
@@ -27,9 +28,10 @@ class Picker {
   PlantTime last_bound(const SalvoRequest& request);
   bool concerns(const SalvoRequest& request) { return last_bound(request) != PlantTime{}; }
 
-  // Whether a lone node may already have picked a frame before that cue's, of which the log would then not
-  // know.
+  // Whether an open salvo for a cue's destinations may be picked for a sooner frame than the cue's, though
+  // its bound is later.
   bool may_pass(const SalvoRequest& cue);
+  void make_way(const SalvoRequest& cue);  // which is about to be proposed all the same
 
   void on_ready(ProcessId node, const pb::Ready& ready);
 
@@ -44,7 +46,8 @@ class Picker {
   struct Party {
     std::vector<DestinationId> destinations;
     bool ready = false;
-    Nanos detour{0};  // by which the way to it is longer than its links are known to be
+    bool promised = false;  // it holds no pick, and takes none from an earlier leader
+    Nanos detour{0};        // by which the way to it is longer than its links are known to be
   };
   struct Salvo {
     PlantTime opens;
@@ -61,7 +64,9 @@ class Picker {
     PlantTime after;  // it must not come before the takes that were asked for before it
     std::map<SalvoKey, PlantTime> passed_by;  // later salvos for its destinations that were picked first
     SteadyTime last_call;
+    SteadyTime next_question;  // for promises
     std::optional<PlantTime> picked;
+    PlantTime dated;           // the instant that its record then gets
     bool asked_again = false;  // its lone node
     bool called_off = false;
     bool closed = false;
@@ -73,14 +78,17 @@ class Picker {
   };
 
   void find_all();
+  std::set<SalvoKey> passing(const SalvoRequest& cue);
   Salvo& add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone, Revision entry);
   void release(SalvoKey key, Salvo& salvo);
   bool has_ready_twins(const Salvo& salvo, ProcessId node) const;
+  void ask_for_promises(SalvoKey key, Salvo& salvo);
   void decide(SalvoKey key, Salvo& salvo);
   Nanos way_to(ProcessId node) const;
   bool is_awaited(const Salvo& salvo, ProcessId node) const;
   Choice soonest(const Salvo& salvo) const;
   PlantTime soonest_unheard(SalvoKey key, const Salvo& salvo) const;
+  void note_unheard(SalvoKey key, const Salvo& salvo, pb::AmendEntry::Picked& picked) const;
   void name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes);
   void keep_order(SalvoKey key, const Salvo& salvo);
   void tell(SalvoKey key, const Salvo& salvo);

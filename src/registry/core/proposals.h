@@ -32,6 +32,9 @@ class Proposals {
   bool any_plan(std::predicate<const Plan&> auto holds) const {
     return std::ranges::any_of(plans_, [&](const auto& each) { return holds(*each.second); });
   }
+  void for_each_plan(std::invocable<const Plan&> auto visit) const {
+    for (const auto& [key, plan] : plans_) visit(*plan);
+  }
 
  private:
   void date(pb::Entry& entry);

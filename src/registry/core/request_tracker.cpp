@@ -305,7 +305,7 @@ void RequestTracker::answer_once_named(const OpenRequest& open) {
   const std::string& id = open.request().id;
   open_.add(
       id, open.deadline(), open.done, [this, id] { return on_record(context_, id); },
-      [this, open = open]() mutable { open.reassure(context_); }, !open.request().frame);
+      [this, open = open]() mutable { open.reassure(context_); });
 }
 
 void RequestTracker::answer_without_entry(const OpenRequest& open) {

@@ -1,6 +1,7 @@
 #include "registry/core/take_proposer.h"
 
 #include <bit>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "control/codec.h"
 #include "control/digest.h"
@@ -16,6 +17,9 @@
 
 namespace fabric::registry {
 namespace {
+
+// A cue waits for an open salvo's pick while it has this long to spare, which allows for a late look at it.
+constexpr Nanos kCueInHand = 50ms;
 
 // A spare's colour is stated once, however many of the routes take that spare.
 void add_setting(const Plant& plant, const SalvoRequest& request, const SalvoResult& result,
@@ -50,6 +54,16 @@ bool awaits_copy(const Context& context, const SalvoRequest& request) {
   });
 }
 
+bool share_a_destination(const SalvoResult& one, const SalvoResult& other) {
+  boost::unordered_flat_set<DestinationId> destinations;
+  for (const RouteResult& route : one.routes) {
+    if (route.state == TakeState::accepted) destinations.insert(route.destination);
+  }
+  return std::ranges::any_of(other.routes, [&](const RouteResult& route) {
+    return route.state == TakeState::accepted && destinations.contains(route.destination);
+  });
+}
+
 // One that requires all may have to be refused once its nodes have been asked, and an undo is judged by the
 // order of the takes around it.
 bool may_open(const SalvoRequest& request) {
@@ -71,7 +85,6 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
   // Only an open take can keep its turn behind one whose frame is not yet known.
   const bool follows_open = !forwarded.request->frame && picker_.concerns(*forwarded.request);
   if (follows_open && !may_open(*forwarded.request)) return wait(node);
-  if (forwarded.request->frame && picker_.may_pass(*forwarded.request)) return wait(node);
   if (!std::exchange(knows_backfill_, true)) book_earlier_backfill(context_);
   const std::optional<Armed> armed = arming_.finish(forwarded.request);
   const bool falls_short =
@@ -97,9 +110,15 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
     under_way_.release(*forwarded.request, plan);
     return wait(under_way_.is_locking_any() ? entry : node);
   }
+  if (forwarded.request->frame && plan.result.outcome == Outcome::accepted && plan.slack > kCueInHand &&
+      picker_.may_pass(*forwarded.request)) {
+    under_way_.release(*forwarded.request, plan);
+    return wait(node);
+  }
   if (!armed && can_open(*forwarded.request, plan) &&
       (follows_open || (plan.armable && !plan.flooded && (plan.wide || context_.plant.pick_frames)) ||
-       should_arm(*forwarded.request, plan))) {
+       should_arm(*forwarded.request, plan)) &&
+      keep_behind_cues(*forwarded.request, plan)) {
     propose_open(forwarded, std::move(plan));
     return std::nullopt;
   }
@@ -187,21 +206,35 @@ bool TakeProposer::can_open(const SalvoRequest& request, const Plan& plan) {
          !forces_absent_source(request, plan);
 }
 
-// A node may pick for itself only where that changes no order, since its word may never come.
-bool TakeProposer::may_pass_cue(const Plan& plan) const {
-  const auto is_near_cue = [&](const Plan& other) {
-    return other.result.verb <= Verb::fire && other.forecast.routes() == 0 &&
-           plan.opens <= other.result.time && other.result.time <= plan.result.time;
-  };
-  return proposals_.any_plan(is_near_cue) ||
-         std::ranges::any_of(plan.result.routes, [&](const RouteResult& route) {
-           if (route.state != TakeState::accepted) return false;
-           const FrameNumber first = first_due(context_.plant.destinations[route.destination], plan.opens);
-           return std::ranges::any_of(
-               context_.state.timeline(route.destination).takes, [&](const Take& take) {
-                 return !take.immediate && first <= take.place && take.place <= route.frame;
-               });
-         });
+// The latest instant, up to `until`, of the cues for its destinations.
+PlantTime TakeProposer::last_cue(const Plan& plan, PlantTime until) const {
+  PlantTime last;
+  const auto is_later = [&](const SalvoResult& cue) { return last < cue.time && cue.time <= until; };
+  for (const RouteResult& route : plan.result.routes) {
+    if (route.state != TakeState::accepted) continue;
+    for (const Take& take : context_.state.timeline(route.destination).takes) {
+      if (take.immediate || take.repair) continue;
+      if (take.place > first_due(context_.plant.destinations[route.destination], until)) break;
+      const auto cue = context_.state.history().record(take.key);
+      if (cue && is_later(cue->result)) last = cue->result.time;
+    }
+  }
+  proposals_.for_each_plan([&](const Plan& other) {
+    const bool is_cue = other.result.verb <= Verb::fire && other.forecast.routes() == 0;
+    if (is_cue && is_later(other.result) && share_a_destination(plan.result, other.result))
+      last = other.result.time;
+  });
+  return last;
+}
+
+// A node that hears no pick cuts on the bound, so no cue may lie between the two: that node would play them
+// in another order than the log has (models/open_cue.pml). Returns false if it would have to wait for a cue
+// for longer than its forecast.
+bool TakeProposer::keep_behind_cues(const SalvoRequest& request, Plan& plan) {
+  const PlantTime cue = last_cue(plan, frames_.bound_for(plan, picker_.last_bound(request)));
+  if (cue > plan.result.time) return false;
+  plan.in_order = std::max(plan.in_order, cue);
+  return true;
 }
 
 // The entry seconds any hints, since its nodes fetch as soon as they have it.
@@ -218,7 +251,7 @@ void TakeProposer::propose_open(const ForwardedRequest& forwarded, Plan plan) {
   publisher_.revoke_hints(plan.result);
   frames_.note_proposed(request, plan, true);
   frames_.open(plan, fetched_for, picker_.last_bound(request));
-  plan.alone = plan.alone && !picker_.concerns(request) && !may_pass_cue(plan);
+  plan.alone = plan.alone && !picker_.concerns(request);
   picker_.begin(plan, forecast);
   if (!propose(forwarded, std::move(plan), false)) picker_.forget(key);
 }
@@ -276,6 +309,7 @@ bool TakeProposer::propose(const ForwardedRequest& forwarded, Plan plan, bool re
     add_setting(context_.plant, request, plan.result, change, salvo);
   }
 
+  if (request.frame && !repair && plan.result.outcome == Outcome::accepted) picker_.make_way(request);
   const auto held = std::make_shared<const Plan>(std::move(plan));
   auto finish = [this, held, repair, request = forwarded.request, settled = std::move(settled)] {
     under_way_.note_settings(*request, -1);

@@ -41,7 +41,8 @@ class TakeProposer {
   bool second_at_once(const ForwardedRequest& forwarded);  // returns whether it did
   bool forces_absent_source(const SalvoRequest& request, const Plan& plan);
   bool can_open(const SalvoRequest& request, const Plan& plan);
-  bool may_pass_cue(const Plan& plan) const;
+  PlantTime last_cue(const Plan& plan, PlantTime until) const;
+  bool keep_behind_cues(const SalvoRequest& request, Plan& plan);
   void propose_open(const ForwardedRequest& forwarded, Plan plan);
   bool should_arm(const SalvoRequest& request, const Plan& plan);
 

@@ -45,6 +45,9 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     bool left_to_node = false;
     if (stands) {
       settler_.hurry();
+    } else if (take->is_open()) {
+      // Its node may hold a pick. Once it is withdrawn nobody would ask for that, or wait for it to answer.
+      awaited_since = context_.steady();
     } else if (can_wait && said == TakeState::accepted && stranded_.may_have_aired(id, *take)) {
       left_to_node = true;
       left_stranded_.emplace(salvo.key, id);

@@ -44,6 +44,7 @@ std::string CutScheduler::name_frame(const SalvoRequest& request, std::optional<
   const PlantTime time = frame_start(frame, plant_.house_rate);
   plan.result.frame = frame;
   plan.result.time = time;
+  plan.slack = time - frame_start(earliest, plant_.house_rate);
   name_routes(plan, parties);
   if (parties.empty()) return {};
 
@@ -90,11 +91,16 @@ void CutScheduler::weigh_forecast(const Parties& parties, const Steps& steps, Pl
   plan.wide = cut - frame_period(plant_.house_rate) >= plan.expected + timing::kWorthPicking;
 }
 
+PlantTime CutScheduler::bound_for(const Plan& plan, PlantTime after) const {
+  const PlantTime bound = std::max({plan.result.time, plan.expected + timing::kArmingWait, after});
+  return frame_start(frame_from(bound, plant_.house_rate), plant_.house_rate);
+}
+
 void CutScheduler::open(Plan& plan, PlantTime fetched_for, PlantTime after) const {
   const Rate house = plant_.house_rate;
   SalvoResult& salvo = plan.result;
-  salvo.frame = frame_from(std::max({salvo.time, plan.expected + timing::kArmingWait, after}), house);
-  salvo.time = frame_start(salvo.frame, house);
+  salvo.time = bound_for(plan, after);
+  salvo.frame = frame_from(salvo.time, house);
   PlantTime opens = std::max(plan.in_order, salvo.asked + 1ns);
   for (RouteResult& route : salvo.routes) {
     if (route.state != TakeState::accepted && route.state != TakeState::kept) continue;

@@ -22,6 +22,7 @@ class CutScheduler {
   // Turns a plan's forecast into bounds. Its hints fetched for `fetched_for`, and the last instant that it
   // may be given is no sooner than `after`.
   void open(Plan& plan, PlantTime fetched_for, PlantTime after) const;
+  PlantTime bound_for(const Plan& plan, PlantTime after) const;
 
   // A take asked for at once never goes before another that was, once that has its frame.
   void note_proposed(const SalvoRequest& request, const Plan& plan, bool open = false);

@@ -5,16 +5,17 @@
 namespace fabric::registry {
 namespace {
 
+void note_held_frame(RouteResult& route, const pb::TakeReport& report) {
+  if (!report.has_held_frame() || decode_frame(report.held_frame()) == route.frame) return;
+  const FrameNumber logged = std::exchange(route.frame, decode_frame(report.held_frame()));
+  route.rescheduled = true;
+  route.reason.append(route.reason.empty() ? "" : "; ")
+      .append(route.frame < logged ? "it cut on a frame that was picked while its node was out of touch"
+                                   : "it cut on the last frame that its entry allowed, for want of the pick");
+}
+
 void note_airing(RouteResult& route, const pb::TakeReport& report) {
   route.aired_from = decode_frame(report.frame());
-  if (report.has_held_frame() && decode_frame(report.held_frame()) != route.frame) {
-    const FrameNumber logged = std::exchange(route.frame, decode_frame(report.held_frame()));
-    route.rescheduled = true;
-    route.reason.append(route.reason.empty() ? "" : "; ")
-        .append(route.frame < logged
-                    ? "it cut on a frame that was picked while its node was out of touch"
-                    : "it cut on the last frame that its entry allowed, for want of the pick");
-  }
   if (report.due() != 0) route.aired_at = decode_time(report.due());
   for (int level = 0; level < report.to_size(); ++level) {
     const FlowId to = decode_flow(report.to(level));
@@ -70,6 +71,7 @@ bool was_resumed(const RouteResult& route) {
 
 void conclude(RouteResult& route, ReportedTake reported) {
   advance(Holder::log, route.state, reported.state);
+  if (reported.report != nullptr) note_held_frame(route, *reported.report);
   if (has_aired(reported.state) && reported.report != nullptr && !reported.report->to().empty()) {
     note_airing(route, *reported.report);
   } else if (has_aired(reported.state)) {

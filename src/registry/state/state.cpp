@@ -142,15 +142,7 @@ void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) cons
     const auto salvo = history_.record(other->key);
     if (salvo && salvo->result.time > named) before = other;
   }
-  const auto added = timeline.takes.insert(before, std::move(take));
-  // A node has no records, and must order a pick against the cues on its frame in the same way.
-  if (!added->immediate && !added->repair &&
-      std::any_of(added, timeline.takes.end(), std::mem_fn(&Take::is_open)))
-    added->instant = named;
-  for (auto cue = timeline.takes.begin(); added->is_open() && cue != added; ++cue) {
-    if (const auto salvo = cue->immediate || cue->repair ? nullptr : history_.record(cue->key))
-      cue->instant = salvo->result.time;
-  }
+  timeline.takes.insert(before, std::move(take));
 }
 
 std::uint16_t State::notice_of(const pb::SalvoEntry& entry, DestinationId destination,

@@ -78,7 +78,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
         const FrameNumber frame = decode_frame(entry.frames(i));
         take->early = true;
         take->named_by = revision_;
-        return bring_forward(timeline, record->entry, schedule_.due(route.destination, frame), frame,
+        return bring_forward(timeline, record->entry, frame,
                              [&](Take& earlier) { earlier.named_by = revision_; });
       }
       take->frame = decode_frame(entry.frames(i));
@@ -117,12 +117,17 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   return commit();
 }
 
-// The record then reads as if its entry had named that frame.
+// The record then reads as if its entry had named that frame. If no take is open, as when its destinations
+// have been removed, a client may have been given the bound already, and that stands.
 void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
   SalvoResult& salvo = record.result;
   const PlantTime time = decode_time(picked.time());
-  if (salvo.outcome != Outcome::accepted || time > salvo.time) return;
-  const bool is_sure = picked.soonest_time() == 0;
+  const auto is_open = [&](const RouteResult& route) {
+    const Take* take = schedule_.find(route, record.entry);
+    return take != nullptr && take->is_open();
+  };
+  if (time > salvo.time || std::ranges::none_of(salvo.routes, is_open)) return;
+  const bool is_sure = picked.unheard().empty();
   salvo.frame = decode_frame(is_sure ? picked.frame() : picked.soonest_frame());
   salvo.time = is_sure ? time : decode_time(picked.soonest_time());
   for (RouteResult& route : salvo.routes) {
@@ -135,12 +140,14 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
       take->opens = {};
       take->alone = false;
       take->named_by = revision_;
-      take->early = !is_sure;
+      take->early = std::ranges::binary_search(picked.unheard(), route.destination);
       for (auto later = take + 1; picked.holds_back_later() && later != timeline.takes.end(); ++later) {
         if (later->is_open()) later->opens = std::max(later->opens, time);
       }
-      bring_forward(timeline, record.entry, time, frame,
-                    [&](Take& earlier) { earlier.named_by = revision_; });
+      // A route that is renamed has its salvo's place, like any other.
+      const FrameNumber cuts_on = std::min(take->frame, frame);
+      bring_forward(timeline, record.entry, first, [&](Take& earlier) { earlier.named_by = revision_; });
+      std::ranges::find(timeline.takes, record.entry, &Take::entry)->frame = cuts_on;
       if (!SABOTAGED("silent-takeover")) end_taken_over(route.destination, timeline);
     });
   }
@@ -151,17 +158,20 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
   }
 }
 
-// A take whose frame was picked after that of a later one never plays, whatever then becomes of that one. The
-// log says so at once, and so does the first answer. If its frame is not known for sure, its node must tell.
+// A take whose salvo's frame was picked after that of a later one never plays, whatever then becomes of that
+// one. The log says so at once, and so does the first answer. If its node may hold another pick, it must
+// tell.
 void TakeChanges::end_taken_over(DestinationId destination, Timeline& timeline) {
   for (std::size_t i = timeline.takes.size(); i-- > 0;) {
     const Take& take = timeline.takes[i];
     if (take.place == take.frame || !take.immediate || take.is_open() || take.early || take.reschedules > 0)
       continue;
-    const auto is_sooner = [&](const Take& later) { return !later.is_open() && later.frame < take.frame; };
-    if (!is_covered(timeline, take, is_sooner)) continue;
+    const Record* salvo = drafts_.record(take.key);
     RouteResult* route = drafts_.take(take.key, destination, take.route);
-    if (route == nullptr || !is_pending(route->state) || route->rescheduled) continue;
+    if (salvo == nullptr || route == nullptr || !is_pending(route->state)) continue;
+    const FrameNumber first = schedule_.first_due(destination, salvo->result.time);
+    const auto is_sooner = [&](const Take& later) { return !later.is_open() && later.place < first; };
+    if (!is_covered(timeline, take, is_sooner)) continue;
     route->levels = foresee(timeline, take);
     conclude(*route, {TakeState::replaced});
     timeline.takes.erase(timeline.takes.begin() + static_cast<std::ptrdiff_t>(i));

@@ -182,6 +182,30 @@ TEST_F(Picking, ACueAndAnOpenSalvoPlayInTheOrderOfTheirFrames) {
   }
 }
 
+TEST_F(Picking, ANodeThatMissesThePickKeepsTheLogsOrderAroundACue) {
+  for (const bool is_cue_first : {true, false}) {
+    cast_doubt_on_out2();
+    const std::string source = is_cue_first ? "east2" : "east3";
+    const SalvoRequest cue{
+        .id = "cue-" + source, .frame = frame_in(200ms), .routes = {route("far1", "west2")}};
+    if (is_cue_first) submit(cue);
+    stall("out1", 30ms);
+    const auto salvo = post(follower(), both(source));
+    run(10ms);
+    if (!is_cue_first) post(follower(), cue);
+    bool is_cut_off = false;
+    drop([&, node = process("out2")](ProcessId, ProcessId to, const pb::Control& message) {
+      is_cut_off = is_cut_off || (message.has_pick() && take_at("far1") != nullptr);
+      return is_cut_off && to == node;
+    });
+    run(500ms);
+    tap = nullptr;
+    run(2s);
+    EXPECT_EQ(counter(leader(), "repairs"), 0) << is_cue_first;
+    EXPECT_EQ(playing("far1"), (*salvo)->frame < cue.frame ? "west2" : source) << is_cue_first;
+  }
+}
+
 TEST_F(Picking, ACancelStopsASalvoThatHasNoPick) {
   stall("out2", 120ms);
   post(follower(), both("east2"));
@@ -279,16 +303,6 @@ TEST_F(Picking, AllCutOnTheBoundIfTheRegistryIsLostBeforeThePick) {
   EXPECT_EQ(lookup("east2")->routes[0].frame, bound);
 }
 
-TEST(BringForward, OnOneFrameTheLaterInstantWins) {
-  for (const auto& [picked, last] : {std::pair(10ms, 1U), std::pair(20ms, 2U)}) {
-    Timeline timeline;
-    timeline.takes.push_back({.entry = 1, .place = {5}, .frame = {5}, .instant = PlantTime{20ms}});
-    timeline.takes.push_back({.entry = 2, .place = {9}, .frame = {9}, .immediate = true});
-    bring_forward(timeline, 2, PlantTime{picked}, {5}, [](Take&) {});
-    EXPECT_EQ(timeline.takes.back().entry, last);
-  }
-}
-
 TEST(BringForward, GivesOneTimelineInWhateverOrderThePicksCome) {
   for (unsigned seed = 0; seed < 500; ++seed) {
     std::mt19937 random(seed);
@@ -303,7 +317,7 @@ TEST(BringForward, GivesOneTimelineInWhateverOrderThePicksCome) {
     Timeline second = first;
     for (Timeline* timeline : {&first, &second}) {
       std::ranges::shuffle(picks, random);
-      for (const auto& [entry, frame] : picks) bring_forward(*timeline, entry, {}, frame, [](Take&) {});
+      for (const auto& [entry, frame] : picks) bring_forward(*timeline, entry, frame, [](Take&) {});
     }
     ASSERT_TRUE(std::ranges::is_sorted(first.takes, {}, &Take::place)) << seed;
     ASSERT_TRUE(std::ranges::equal(first.takes, second.takes, {}, &Take::entry, &Take::entry)) << seed;
