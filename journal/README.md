@@ -13,6 +13,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Trunks, joins and backfill](trunks.md)
 - [Backfill from far venues](far-backfill.md)
 - [Where the time goes, with twins](where-the-time-goes-3.md)
+- [Where the time goes in 0.9.0](where-the-time-goes-4.md)
 - [Cold takes on narrow lines](narrow-lines.md)
 - [Regions on separate machines](regions-on-machines.md)
 - [Slots, in place of one tick for the plant](slots.md), with [`slots`](../experiments/slots)
