@@ -57,6 +57,29 @@ bool may_open(const SalvoRequest& request) {
          verb_of(request.intent) != Verb::undo;
 }
 
+// The takes that have passed an armed salvo, and have yet to cut. Nobody can say until then whether its
+// routes are replaced, and a salvo that requires all must not go without one that is not.
+struct Passers {
+  bool are_awaited = false;
+  std::set<ProcessId> overdue;  // their nodes, once those have had as long as any has to get ready
+};
+
+Passers passers_of(const Context& context, const SalvoRequest& request) {
+  Passers later;
+  if (!request.require_all || context.passings.empty()) return later;
+  const SalvoKey key = digest(request.id);
+  for (const RouteRequest& route : request.routes) {
+    const auto since = context.passings.in_doubt_since(context.state, key, route.destination);
+    if (!since) continue;
+    if (context.steady() - *since < timing::kArmingAll) {
+      later.are_awaited = true;
+    } else {
+      later.overdue.insert(context.plant.destinations[route.destination].node);
+    }
+  }
+  return later;
+}
+
 }  // namespace
 
 std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos waited, const Claims& ahead) {
@@ -72,6 +95,8 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
   const bool follows_open = !forwarded.request->frame && picker_.concerns(*forwarded.request);
   if (follows_open && !may_open(*forwarded.request)) return wait(node);
   if (forwarded.request->frame && picker_.may_pass(*forwarded.request)) return wait(node);
+  const Passers later = passers_of(context_, *forwarded.request);
+  if (later.are_awaited) return wait(node);
   if (!std::exchange(knows_backfill_, true)) book_earlier_backfill(context_);
   const std::optional<Armed> armed = arming_.finish(forwarded.request);
   const bool falls_short =
@@ -107,7 +132,9 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
     under_way_.release(*forwarded.request, plan);
     return wait(node);
   }
-  if (falls_short && plan.armable && waited >= timing::kArmingAll) {
+  if (!later.overdue.empty() && plan.result.outcome == Outcome::accepted) {
+    planner_.reject_unready(*forwarded.request, plan, later.overdue);
+  } else if (falls_short && plan.armable && waited >= timing::kArmingAll) {
     planner_.reject_unready(*forwarded.request, plan, armed->unready);
   } else if (should_arm(*forwarded.request, plan)) {
     publisher_.revoke_hints(plan.result);

@@ -1,6 +1,6 @@
-// The routes of armed salvos that later takes have gone ahead of. Such a route ends as `replaced`, so that
-// the later take is not undone. Each passing is in the later take's entry, so a new leader knows of it too.
-// It matters only while the armed request lives, so no snapshot has it.
+// The routes of armed salvos that later takes have gone ahead of. Once the later take has cut, such a route
+// ends as `replaced`, so that it does not undo that. Each passing is in the later take's entry, so a new
+// leader knows of it too. It matters only while the armed request lives, so no snapshot has it.
 #pragma once
 
 #include <map>
@@ -25,17 +25,22 @@ class Passings {
     std::erase_if(passed_, [&](const auto& each) { return !state.history().knows(each.second.by); });
   }
 
-  // Not by a take that has since been stopped, or has failed.
+  // By a take that has played, and so can no longer be stopped.
   bool has(const State& state, SalvoKey key, DestinationId destination) const {
-    const auto is_stopped = [&](const RouteResult& route) {
-      return route.destination == destination &&
-             (is_called_off(route.state) || route.state == TakeState::failed);
-    };
     const auto [first, end] = passed_.equal_range({key, destination});
-    return std::any_of(first, end, [&](const auto& each) {
-      const auto by = state.history().record(each.second.by);
-      return !by || std::ranges::none_of(by->result.routes, is_stopped);
-    });
+    return std::any_of(first, end,
+                       [&](const auto& each) { return is_over(fate(state, each.second.by, destination)); });
+  }
+
+  // Since when only takes that may yet be stopped, or fail, have passed it. It would then be needed after
+  // all.
+  std::optional<SteadyTime> in_doubt_since(const State& state, SalvoKey key,
+                                           DestinationId destination) const {
+    if (has(state, key, destination)) return std::nullopt;
+    for (auto [each, end] = passed_.equal_range({key, destination}); each != end; ++each) {
+      if (is_pending(fate(state, each->second.by, destination))) return each->second.at;
+    }
+    return std::nullopt;
   }
 
   bool empty() const { return passed_.empty(); }
@@ -45,6 +50,16 @@ class Passings {
     SalvoKey by = 0;
     SteadyTime at;
   };
+
+  // A take with no record is on its way to the log, or else so much has come since that it is long over.
+  static TakeState fate(const State& state, SalvoKey key, DestinationId destination) {
+    const auto record = state.history().record(key);
+    if (!record) return state.history().knows(key) ? TakeState::unknown : TakeState::accepted;
+    const auto route = std::ranges::find_if(record->result.routes, [&](const RouteResult& each) {
+      return each.destination == destination && each.state != TakeState::rejected;
+    });
+    return route == record->result.routes.end() ? TakeState::unknown : route->state;
+  }
 
   std::multimap<std::pair<SalvoKey, DestinationId>, Passing> passed_;
 };

@@ -251,6 +251,27 @@ TEST_F(Arming, ALaterTakeIsNotUndoneAndOthersDoNotWait) {
   EXPECT_EQ(playing("far1"), "east2");
 }
 
+// The salvo's last node is ready at any time before or after the later take's frame.
+class PassedAndStopped : public Arming, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Stall, PassedAndStopped, testing::Values(20, 40, 60, 80, 140));
+
+TEST_P(PassedAndStopped, ARouteIsReplacedOnlyByATakeThatPlays) {
+  stall("out2", GetParam() * 1ms);
+  const auto first = post(leader(), both("east2", true));
+  run(10ms);
+  const TrueTime deaf_until = sim.now() + 230ms;
+  tap = [&](ProcessId, ProcessId to, std::string_view) {
+    return to != process("out1") || sim.now() > deaf_until;
+  };
+  post(leader(), {.id = "second", .routes = {route("mon1", "east3")}});
+  run(200ms);
+  cancel("second");
+  run(2s);
+  ASSERT_EQ((*first)->outcome, Outcome::accepted) << (*first)->reason;
+  EXPECT_EQ(lookup("east2")->routes.at(0).state, TakeState::cut);
+  EXPECT_EQ(playing("mon1") + playing("far1"), "east2east2");
+}
+
 TEST_F(Arming, ASalvoThatWasAskedWhileItWaitedIsNotAskedAgain) {
   stall("out2", 60ms);
   post(leader(), both("east2", true));
