@@ -4,6 +4,7 @@
 
 #include "base/io/sabotage.h"
 #include "clock/expected_leans.h"
+#include "clock/stamp.h"
 
 namespace fabric::clock {
 namespace {
@@ -34,6 +35,16 @@ Nanos founding_wait(std::uint32_t place) { return kTurn + turn(place) + (place >
 double doubt_from(const Estimate<BaseTime>& own, const Estimate<BaseTime>& other) {
   const double apart = to_double(abs(other.value - own.value));
   return apart > own.error + other.error ? apart + other.error - own.error : 0;
+}
+
+// Routers that are as central by their hops are as good, unless links of unstated length lie between them.
+// Then the root decides whose sound is muted, so it goes back to where it began.
+bool would_be_better_root(const Ranking& ranking, ProcessId self, const Timescale& timescale) {
+  const std::optional<ProcessId> root = ranking.find(timescale.tenure.root);
+  if (timescale.tenure.of_hosts()) return false;
+  if (root && 2 * timescale.error_of_length > to_double(ClockStamp::budget()))
+    return ranking.as_root(self) < ranking.as_root(*root);
+  return ranking.reach(self) < ranking.reach_of_root(timescale.tenure.root);
 }
 
 }  // namespace
@@ -284,10 +295,9 @@ void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighb
     waiting_.reset();
     // Stamps bridge one change of tenure at a time, so each tenure but the first is left to spread.
     const Nanos settle = timescale_.tenure.began == timescale_.tenure.founded ? 0s : 2s;
-    const bool more_central = !timescale_.tenure.of_hosts() &&
-                              ranking_.reach(self_) < ranking_.reach_of_root(timescale_.tenure.root);
     const bool guessing = guesses(flywheel_.line().error - timescale_.error_of_length);
-    if (more_central && !guessing && now - joined_ >= settle + by_rank) begin_tenure(now, -1);
+    if (would_be_better_root(ranking_, self_, timescale_) && !guessing && now - joined_ >= settle + by_rank)
+      begin_tenure(now, -1);
     return;
   }
   // The links' lengths count here: a root from across a long one would widen the bounds of every clock that
