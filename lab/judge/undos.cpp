@@ -20,13 +20,23 @@ bool is_recorded(const Hearing& hearing, const Take& undo, std::size_t level, Fl
   });
 }
 
+// An open take may have cut on its pick, though it had been given its bound meanwhile. The history says
+// which, and is held to the outputs elsewhere.
+std::int64_t frame_of_cut(const Hearing& hearing, const Take& take, std::size_t level) {
+  for (const AsRun& row : hearing.ledger.as_run) {
+    if (row.take == &take && row.cut && std::ranges::count(take.named, row.levels[level].frame) != 0)
+      return *row.levels[level].frame;
+  }
+  return take.named.back();
+}
+
 FlowId played_before(const Hearing& hearing, const Take& undone, const Take& undo, std::size_t level) {
   const Tape& tape = hearing.tapes[*undo.destination];
   const FrameSpan* after = tape.known_from(undo.named.back());
   const Route& first = hearing.plant.destinations[*undo.destination].first_route;
   // Of a take that had not played by the undo's frame, it is what played while the undo was on its way.
   const bool unplayed = undone.replaced || undone.stopped || undone.named.back() > undo.planned;
-  const std::int64_t end = unplayed ? undo.planned : undone.named.back();
+  const std::int64_t end = unplayed ? undo.planned : frame_of_cut(hearing, undone, level);
   for (auto run = tape.runs().rbegin(); run != tape.runs().rend(); ++run) {
     if (!run->route_known || run->frame >= end) continue;
     const FlowId flow = tape.route(*run)[level];
