@@ -6,6 +6,8 @@
 
 #include "host/faults/json_fields.h"
 #include "lab/drill/steps.h"
+#include "lab/judge/needs.h"
+#include "plant/source_levels.h"
 
 namespace fabric::lab {
 namespace {
@@ -20,6 +22,23 @@ bool is_reroute(const EventLine& event) {
                                [&](const auto& field) { return field.key().starts_with(time); });
   };
   return has("delay_") && !has("duration_");
+}
+
+// Whether a take or a lasting reroute has left one plane too slow for the link offset. `both` would be false.
+bool has_outgrown_a_plane(const Plant& rerouted, const boost::json::value& shown) {
+  const auto id = rerouted.destination_ids.find(std::string(shown.at("name").as_string()));
+  if (id == rerouted.destination_ids.end()) return false;
+  Destination destination = rerouted.destinations[id->second];
+  if (const boost::json::value* offset = shown.as_object().if_contains("link_offset_ms"))
+    destination.link_offset = Nanos{std::llround(offset->to_number<double>() * 1e6)};
+  Route route;
+  for (const auto& [level, name] : shown.at("wanted").as_object()) {
+    const std::string flow(name.is_string() ? name.get_string() : "");
+    const auto source = rerouted.source_ids.find(flow.substr(0, flow.find_first_of("@:")));
+    if (source != rerouted.source_ids.end()) route.push_back(flow_on_level(rerouted, source->second, level));
+  }
+  const PlaneSet late = late_planes(rerouted, Paths(rerouted), destination, route);
+  return late.red != late.blue;
 }
 
 }  // namespace
@@ -48,13 +67,14 @@ std::optional<boost::json::array> Healing::destinations(ProcessId replica) {
   return parse_json(reply->body).as_array();
 }
 
-std::string Healing::ailment() {
+std::string Healing::ailment(const Plant& rerouted) {
   for (const ProcessId replica : plant_.replicas) {
     const auto list = destinations(replica);
     if (!list) return plant_.processes[replica].name + " lists no destinations";
     for (const boost::json::value& shown : *list) {
-      const bool is_protected =
-          shown.at("protection") == "both" || single_.contains(serialize(shown.at("name")));
+      const bool is_protected = shown.at("protection") == "both" ||
+                                single_.contains(serialize(shown.at("name"))) ||
+                                (shown.at("protection") == "single" && has_outgrown_a_plane(rerouted, shown));
       // `failed` stays until it is acknowledged, and `both` is never said of an output that is muted.
       const bool plays = is_protected && (shown.at("status") == "live" || shown.at("status") == "failed");
       if (!plays && shown.at("status") != "idle")
@@ -74,10 +94,10 @@ std::string Healing::ailment() {
   return {};
 }
 
-std::vector<Violation> Healing::await() {
+std::vector<Violation> Healing::await(const Plant& rerouted) {
   for (const TrueTime deadline = harness_.now() + kTimeToHeal;;
        harness_.run_until(harness_.now() + kHealthPoll)) {
-    const std::string what = ailment();
+    const std::string what = ailment(rerouted);
     if (what.empty()) return {};
     if (harness_.now() >= deadline) return {{"drill", "not_healed", plant_.name, 0, what}};
   }

@@ -13,12 +13,12 @@ class Healing {
  public:
   Healing(const Plant& plant, const Drill& drill, Harness& harness);  // before the faults
 
-  std::vector<Violation> await();
+  std::vector<Violation> await(const Plant& rerouted);  // see Injuries
 
  private:
   std::optional<Nanos> bound_of(ProcessId process);
   std::optional<boost::json::array> destinations(ProcessId replica);
-  std::string ailment();
+  std::string ailment(const Plant& rerouted);
 
   const Plant& plant_;
   Harness& harness_;

@@ -118,7 +118,19 @@ void Injuries::inject(Fault fault) {
     for (const Fault& other : control_delays_) fault.amount += other.end > fault.start ? other.amount : 0ns;
     control_delays_.push_back(alone);
   }
+  if (fault.kind == FaultKind::link_impair && fault.end == TrueTime::max()) reroutes_.push_back(fault);
   for (const FaultNote& note : notes_on(plant_, fault)) judge_.note(note);
+}
+
+Plant Injuries::rerouted() const {
+  Plant plant = plant_;
+  for (const Fault& fault : reroutes_) {
+    for (Link& link : plant.links) {
+      if (fault.covers(link.a, link.b)) link.a_to_b.steady += fault.impairment.delay;
+      if (fault.covers(link.b, link.a)) link.b_to_a.steady += fault.impairment.delay;
+    }
+  }
+  return plant;
 }
 
 void Injuries::go_down(ProcessId process) {

@@ -14,6 +14,9 @@ class Injuries {
   void change(const ProcessChange& change);
   void finish();  // tells of the processes that are still down
 
+  // The plant as if its file stated the delays that have been added to its links for good.
+  Plant rerouted() const;
+
  private:
   void go_down(ProcessId process);
   void come_up(ProcessId process);
@@ -28,6 +31,7 @@ class Injuries {
   std::map<ProcessId, Fault> down_;
   std::vector<bool> dead_;
   std::vector<Fault> control_delays_;
+  std::vector<Fault> reroutes_;
 };
 
 // What the judge should know of a fault.

@@ -240,7 +240,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   for (const Violation& violation : script.unmet()) add_violation(report, violation);
   if (!audits) return report;
   // Here, since it lets time pass, and the clients still have timers.
-  for (const Violation& violation : healing ? healing->await() : std::vector<Violation>())
+  for (const Violation& violation : healing ? healing->await(injuries.rerouted()) : std::vector<Violation>())
     add_violation(report, violation);
   for (const Violation& violation : audit_as_run(plant, harness, judge, end, drill.seed % kSeedsPerWipe == 0))
     add_violation(report, violation);

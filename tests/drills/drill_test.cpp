@@ -46,6 +46,15 @@ TEST(Drill, FailsIfItMustHealAndDoesNot) {
   EXPECT_THAT(kinds(report), testing::ElementsAre("not_healed"));
 }
 
+TEST(Drill, FailsIfAPlaneStaysOutThoughARerouteLeavesItTime) {
+  const auto report = run(R"(
+    seconds = 0.5
+    heals = true
+    event = [{ kind = "link_impair", target = "core-blue", peer = "room-blue", delay_ms = 1 },
+             { kind = "kill", target = "venue-blue" }])");
+  EXPECT_THAT(kinds(report), testing::Contains("not_healed"));
+}
+
 TEST(Drill, FailsOnAMissedLimitOrExpectation) {
   const auto report = run(R"(
     seconds = 0.5
