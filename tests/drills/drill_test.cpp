@@ -7,9 +7,11 @@
 namespace fabric::lab {
 namespace {
 
-boost::json::object run(const std::string& drill) {
+boost::json::object run(const std::string& drill, const std::string& warm_up_s = "0") {
   static const Plant plant = load_plant(FABRIC_SOURCE_DIR "/drills/plants/small.toml");
-  return run_drill(plant, parse_drill("plant = 'small'\nwarm_up_s = 0\nsettle_s = 0\n" + drill, "my.toml"));
+  return run_drill(
+      plant,
+      parse_drill("plant = 'small'\nsettle_s = 0\nwarm_up_s = " + warm_up_s + "\n" + drill, "my.toml"));
 }
 
 std::vector<std::string> kinds(const boost::json::object& report) {
@@ -51,7 +53,8 @@ TEST(Drill, FailsIfAPlaneStaysOutThoughARerouteLeavesItTime) {
     seconds = 0.5
     heals = true
     event = [{ kind = "link_impair", target = "core-blue", peer = "room-blue", delay_ms = 1 },
-             { kind = "kill", target = "venue-blue" }])");
+             { kind = "kill", target = "venue-blue" }])",
+                          "1");
   EXPECT_THAT(kinds(report), testing::Contains("not_healed"));
 }
 
