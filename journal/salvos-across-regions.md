@@ -119,10 +119,9 @@ Reading the code bore out each likely cause. `tests/regions/spanning_test.cpp` h
 On real processes the check's scripts for the first six faults now pass, but for the save's, which expects the old copy to be replaced and gets the 409.
 In one run of the storm's, the restart after 180 salvos made 410 connections at first and at most 11 a second after, and no salvo was refused. The random runs were not repeated.
 
-Two are open, each with a test that is expected to fail.
+One is open, with a test that is expected to fail. **A silent region's replicas are still asked in turn.** Asking all at once would have a first sending answered as `resent`, and `Envoy` has no timer by which to ask the others later.
 
-- **A silent region's replicas are still asked in turn.** Asking all at once would have a first sending answered as `resent`, and `Envoy` has no timer by which to ask the others later.
-- **A part does not know that another overrides a lock,** so it lets a user cancel who has no right to override. A vote would have to say which routes do.
+A part did not know that another overrides a lock, so it let a user cancel who has no right to override. A vote now says which routes do, and each part is logged with that.
 
 A drill's limits on `across` were dropped in silence on real processes, where nothing delays HTTP between regions. Such a run is now `inconclusive`, and says why.
 

@@ -488,15 +488,19 @@ TEST_F(Across, ARestartedHomeRepeatsItsDecisionsAFewAtATime) {
   EXPECT_EQ(count->under_way, 0);
 }
 
-TEST_F(Across, KnownIssueAnOverrideElsewhereIsCancelled) {
-  const test::KnownIssue issue("the override was stopped");
+TEST_F(Across, AUserStopsAnOverrideElsewhereOnlyWithTheRightToOverride) {
   play();
   enrol_sam("*");
   ask("east-reg1", lock(R"("north-mon1")"));
-  ask("east-reg1", salvo("cue", 2, cue_in(2s) + R"("override": true,)"));
-  ask("west-reg1", by_sam({"DELETE", "/api/v1/salvos/cue"}));
-  run(3s);
-  EXPECT_NE(cameras(), "111") << "the override was stopped";
+  ask("east-reg1", salvo("cue", 2, cue_in(4s) + R"("override": true,)"));
+  const web::Request cancel{"DELETE", "/api/v1/salvos/cue"};
+  for (const web::Request& request : {cancel, in("west", cancel)}) {
+    const Answer refused = ask("west-reg1", by_sam(request));
+    EXPECT_EQ(refused.status, 403) << refused.body;
+    EXPECT_THAT(refused.text("/reason"), HasSubstr("overrides a lock"));
+  }
+  run(5s);
+  EXPECT_EQ(cameras(), "222");
 }
 
 TEST_F(Across, KnownIssueASilentRegionsReplicasAreAskedInTurn) {

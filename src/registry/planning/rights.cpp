@@ -18,6 +18,8 @@ bool is_own(const pb::User& user, std::string_view who) {
   return who.ends_with(kOwnToken) && user_of(who) == user.name();
 }
 
+constexpr const char* kStopAnOverride = "stop a take that overrides a lock";
+
 bool may_override(const pb::User& user) { return user.may_override() || user.rank() == pb::User::ADMIN; }
 
 std::string check_user(const Context& context, const pb::User* user, Verb verb) {
@@ -82,6 +84,7 @@ std::string check_other_parts(const Plant& plant, const pb::User& user, const pb
     for (const pb::Span::Route& route : part.routes()) {
       if (!route.refusal().empty()) continue;
       if (std::string refusal = check_may_switch(user, route.destination()); !refusal.empty()) return refusal;
+      if (route.overrides() && !may_override(user)) return not_allowed(user, kStopAnOverride);
     }
   }
   return {};
@@ -95,7 +98,7 @@ std::string check_stop(const Context& context, const pb::User& user, const Recor
     if (std::string refusal = check_target(context.plant, user, route.destination, route.name);
         !refusal.empty())
       return fmt::format("{}, which is in salvo \"{}\"", refusal, salvo.result.id);
-    if (route.locked && !may_override(user)) return not_allowed(user, "stop a take that overrides a lock");
+    if (route.locked && !may_override(user)) return not_allowed(user, kStopAnOverride);
   }
   const std::string refusal =
       salvo.result.span ? check_other_parts(context.plant, user, *salvo.result.span) : "";

@@ -85,8 +85,10 @@ void Home::on_vote(const std::shared_ptr<Poll>& poll, int place, const http::Res
     part.set_since(vote.since());
   }
   if (span.undo()) *part.mutable_routes() = vote.routes();
-  for (int i = 0; i < std::min(part.routes_size(), vote.routes_size()); ++i)
+  for (int i = 0; i < std::min(part.routes_size(), vote.routes_size()); ++i) {
     part.mutable_routes(i)->set_refusal(vote.routes(i).refusal());
+    part.mutable_routes(i)->set_overrides(vote.routes(i).overrides());
+  }
   poll->dry_runs[place] = vote.dry_run();
 
   const bool is_doomed = span.require_all() && !part.left_out().empty();

@@ -24,6 +24,7 @@ pb::Vote vote_of(const SalvoResult& result, const api::Names& names) {
                              ? route.name
                              : names.plant().destinations[route.destination].name);
     if (route.state == TakeState::rejected) each.set_refusal(route.reason);
+    each.set_overrides(route.locked && route.state != TakeState::rejected);
   }
   if (result.dry_run) vote.set_dry_run(write_salvo(result, api::SalvoVerb::submit, names).body);
   return vote;
@@ -45,7 +46,10 @@ pb::Span message_for(const pb::Span& whole, pb::Span::Step step, const pb::Span:
     pb::Span::Part& outline = *message.add_parts();
     outline.set_region(other.region());
     for (const pb::Span::Route& route : other.routes()) {
-      if (route.refusal().empty()) outline.add_routes()->set_destination(route.destination());
+      if (!route.refusal().empty()) continue;
+      pb::Span::Route& each = *outline.add_routes();
+      each.set_destination(route.destination());
+      each.set_overrides(route.overrides());
     }
   }
   return message;
