@@ -34,7 +34,8 @@ void Replica::glean(ProcessId from, const pb::Report& report) {
   if (of.ahead_since && context.steady() - *of.ahead_since < kTimeToGlean) recorder->await_node_ahead();
   if (!of.ahead_since && !adopts) return;
   const bool needy = !context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(from) ||
-                     shuns(decode(report.era()), context.era()) || context.awaits_adoption(from);
+                     shuns(decode(report.era()), context.era()) || context.awaits_adoption(from) ||
+                     has_lost(decode(report.era()), report.revision(), report.sitting());
   const bool lasts = of.ahead_since && context.steady() - *of.ahead_since > kTimeAhead;
   const bool edition = of.ahead_since && !leaving_ && context.steady() >= next_ask_ &&
                        (needy ? of.has_routes() || lasts : lasts && context.log->leading());
