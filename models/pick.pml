@@ -9,8 +9,7 @@
  *
  * Checked: all picks that nodes ever hold are one frame; so is any that is logged, but for the bound; and no
  * node holds a pick of a salvo that was called off for a cancel. Once the bound has passed, every node has
- * cut, on it or on the one pick. A node that the bound's entry does not list as unheard holds no pick, so the
- * log may replace its routes at once. A node promises whether or not it is ready.
+ * cut, on it or on the one pick.
  * Each of these switches takes out a rule, and the check must then fail:
  *   NO_PROMISE     a node takes a pick from a leader before the one that it has answered
  *   ANY_TERM       a leader counts an answer that was given to an earlier one
@@ -18,7 +17,6 @@
  *   RESTART_SPEAKS a node that has restarted says that it holds no pick
  *   ANY_CALLS_OFF  a later leader calls the salvo off
  *   WAITS_FOR_PICK a node with no pick does not cut
- *   SURE_OF_ALL    the bound's entry lists no node as unheard
  */
 #define LEADERS 3
 #define BOUND 9
@@ -27,7 +25,6 @@ byte leader;          /* whose entries can commit */
 byte logged;          /* the frame in the record, or 0 */
 byte held;            /* the first pick that any node took */
 bool called_off;
-byte sure;            /* one bit for each node that a later leader's entry for the bound counts as heard */
 byte picked[LEADERS]; /* and sent */
 byte heard[LEADERS];  /* one bit for each node that is ready */
 
@@ -70,12 +67,6 @@ bool passed;          /* the bound */
 #define may_call_off(l) (l == 0)
 #endif
 
-#ifdef SURE_OF_ALL
-#define sure_of(l) 3
-#else
-#define sure_of(l) heard[l]
-#endif
-
 #define is_bounded(n) (cut_on[n] == BOUND || (held != 0 && cut_on[n] == held))
 #define undecided(l) (l <= leader && picked[l] == 0 && (l == 0 || logged == 0))
 
@@ -94,13 +85,11 @@ bool passed;          /* the bound */
   :: d_step { undecided(l) -> picked[l] = BOUND } \
   :: d_step { undecided(l) && may_call_off(l) -> picked[l] = BOUND; called_off = called_off || l == leader; \
        logged = (l == leader -> BOUND : logged) } \
-  :: d_step { l == leader && picked[l] != 0 && logged == 0 -> logged = picked[l]; \
-       sure = (l > 0 && logged == BOUND -> sure_of(l) : 0) }
+  :: d_step { l == leader && picked[l] != 0 && logged == 0 -> logged = picked[l] }
 
 #define NODE(n) \
   :: d_step { !mute[n] && holds[n] == 0 -> says_none[n] = says_none[n] | (1 << promised[n]) } \
   :: d_step { !mute[n] && holds[n] != 0 -> says_holds[n] = holds[n] } \
-  :: d_step { sure & (1 << n) -> assert(holds[n] == 0) } \
   :: d_step { holds[n] = 0; mute[n] = silenced }
 
 active proctype plant() {

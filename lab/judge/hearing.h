@@ -71,6 +71,8 @@ enum class Standing : std::uint8_t {
 
 Standing standing_of(const Take& take, const Tape& tape, std::span<Take* const> timeline);
 
-inline std::int64_t cut_frame(const Take& take) { return take.fired.value_or(take.named.back()); }
+inline std::int64_t cut_frame(const Take& take) {
+  return take.fired.value_or(take.picked.value_or(take.named.back()));
+}
 
 }  // namespace fabric::lab

@@ -377,11 +377,12 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     // one. The entry gave it that frame before any withdrawal, and the record says which it was.
     constexpr Nanos kWidestBounds = 1500ms;
     const std::string_view reason = text(field(routes[i], "reason"));
+    const bool was_picked = reason.find("was picked") != std::string_view::npos && !take.named.empty() &&
+                            named < take.named.back();
     const bool was_bounded = rescheduled && !salvo.asked_frame &&
                              (named - planned) * grid.period() <= kWidestBounds &&
-                             ((reason.find("was picked") != std::string_view::npos && !take.named.empty() &&
-                               named < take.named.back()) ||
-                              reason.find("its entry allowed") != std::string_view::npos);
+                             (was_picked || reason.find("its entry allowed") != std::string_view::npos);
+    if (was_picked && !salvo.asked_frame) take.picked = named;
     if (named < planned || (named != planned && !rescheduled)) unexplained_frames_.emplace_back(&take, named);
     name_frame(take, planned);
     name_frame(take, named);

@@ -27,17 +27,18 @@ struct Take {
   std::optional<DestinationId> destination;
   Route flows;
   State state = State::unknown;
-  std::int64_t planned = 0;           // the salvo's frame at this destination
-  std::vector<std::int64_t> named;    // that, and every frame named for it since, in order
-  std::optional<std::int64_t> fired;  // where the output was seen to change
-  bool at_start = false;              // that was as its node started again, which shows nothing of its frame
-  bool taken_over = false;            // the first answer said that it was replaced
-  bool replaced = false;              // an answer said that a later take cut first, which excuses nothing
-  bool unchanged = false;             // an answer said that a lock left it no cut to make
-  bool kept_out = false;              // or that a lock had it skipped on its frame
-  bool said_cut = false;              // an answer gave the frame on which a level cut
-  bool stopped = false;               // an answer said that it was cancelled, with no doubt
-  bool stray_level = false;           // the request names one that the destination lacks
+  std::int64_t planned = 0;            // the salvo's frame at this destination
+  std::vector<std::int64_t> named;     // that, and every frame named for it since, in order
+  std::optional<std::int64_t> fired;   // where the output was seen to change
+  std::optional<std::int64_t> picked;  // a sooner frame than its last, on which the record says that it cut
+  bool at_start = false;               // that was as its node started again, which shows nothing of its frame
+  bool taken_over = false;             // the first answer said that it was replaced
+  bool replaced = false;               // an answer said that a later take cut first, which excuses nothing
+  bool unchanged = false;              // an answer said that a lock left it no cut to make
+  bool kept_out = false;               // or that a lock had it skipped on its frame
+  bool said_cut = false;               // an answer gave the frame on which a level cut
+  bool stopped = false;                // an answer said that it was cancelled, with no doubt
+  bool stray_level = false;            // the request names one that the destination lacks
   std::optional<std::int64_t> withdrawn_on;  // its frame, when an answer first showed it cancelled or failed
   TrueTime failed_by = TrueTime::max();
 

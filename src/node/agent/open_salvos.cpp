@@ -32,10 +32,7 @@ void OpenSalvos::on_pick(const pb::Pick& pick) {
 void OpenSalvos::take_pick(const pb::Pick& pick) {
   const auto salvo = std::ranges::find(salvos_, pick.key(), &Salvo::key);
   if (salvo == salvos_.end() || pick.term() < salvo->word.term()) return;
-  if (pick.time() == 0) {
-    salvo->pause = 0ns;
-    salvo->is_asked = true;
-  }
+  if (pick.time() == 0) salvo->pause = 0ns;
   salvo->word.set_term(pick.term());
   if (pick.time() != 0 && salvo->word.picked() == 0) hold(*salvo, decode_time(pick.time()));
 }
@@ -123,12 +120,6 @@ bool OpenSalvos::is_ready(Salvo& salvo) {
   return salvo.word.picked() != 0;
 }
 
-void OpenSalvos::say(const pb::Ready& word) {
-  pb::Control message;
-  *message.mutable_ready() = word;
-  for (const ProcessId replica : plant_->replicas) channel_.send_urgent(replica, message);
-}
-
 Nanos OpenSalvos::poll(PlantTime now, Revision revision) {
   std::erase_if(salvos_, [&](const Salvo& salvo) {
     return std::ranges::none_of(salvo.destinations,
@@ -138,12 +129,11 @@ Nanos OpenSalvos::poll(PlantTime now, Revision revision) {
   for (Salvo& salvo : salvos_) {
     if (salvo.mute || salvo.entry > revision) continue;
     if (abs(now - salvo.said_at) >= salvo.pause) {
-      salvo.word.set_only_promises(!is_ready(salvo));
-      // Its promise lets the log say at once that a later take has replaced this one.
-      if (std::exchange(salvo.is_asked, false) && salvo.word.only_promises()) say(salvo.word);
-      if (salvo.word.only_promises()) continue;
+      if (!is_ready(salvo)) continue;
       if (salvo.word.sent() == 0) salvo.word.set_sent(epoch_ns(now));
-      say(salvo.word);
+      pb::Control message;
+      *message.mutable_ready() = salvo.word;
+      for (const ProcessId replica : plant_->replicas) channel_.send_urgent(replica, message);
       salvo.said_at = now;
       salvo.pause = std::clamp(2 * salvo.pause, timing::kReadyRepeat, timing::kReportPeriod);
     }

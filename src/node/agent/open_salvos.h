@@ -43,8 +43,7 @@ class OpenSalvos {
     Revision entry = 0;
     PlantTime opens;
     bool alone = false;
-    bool mute = false;      // an earlier run of this node may have spoken for it, or held a pick
-    bool is_asked = false;  // by a leader that did not propose it
+    bool mute = false;  // an earlier run of this node may have spoken for it, or held a pick
     std::vector<DestinationId> destinations;
     std::size_t secured = 0;  // how many of those have their media
     PlantTime first_offer;    // if it is alone: the first instant that it could have picked
@@ -60,7 +59,6 @@ class OpenSalvos {
   void pick_alone(Salvo& salvo, PlantTime time);
   bool hold(Salvo& salvo, PlantTime time);
   bool is_ready(Salvo& salvo);
-  void say(const pb::Ready& word);
 
   const Plant* const& plant_;
   const MediaAccess& media_;

@@ -84,7 +84,6 @@ void Picker::find_all() {
       Salvo& salvo = add(take.key, record->result, take.opens, take.alone, take.entry);
       salvo.last_call = std::max(salvo.last_call, context_.steady() + 2 * timing::kLastCall +
                                                       2 * context_.transit.to_farthest_node(context_.self));
-      salvo.next_question = context_.steady() + timing::kLastCall;
       tell(take.key, salvo);
     }
   }
@@ -147,7 +146,7 @@ void Picker::make_way(const SalvoRequest& cue) {
     if (salvo.own && !salvo.alone) {
       salvo.after = std::max(salvo.after, frame_start(*cue.frame, context_.plant.house_rate) + 1ns);
     } else {
-      name(key, salvo, {salvo.bound, Picked::BOUND, context_.self}, salvo.own);
+      give_up(key, salvo, context_.self);
     }
   }
 }
@@ -165,8 +164,6 @@ void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
     pb::Control question = word_of(key, salvo);
     return context_.channel.send_urgent(node, question);
   }
-  party.promised = !salvo.alone;
-  if (ready.only_promises()) return;
   if (!std::exchange(party.ready, true)) {
     const PlantTime now = context_.time();
     score_forecast(context_, salvo.forecast, node, ready);
@@ -197,14 +194,6 @@ bool Picker::is_awaited(const Salvo& salvo, ProcessId node) const {
                           std::ranges::any_of(party.destinations, follows_open));
 }
 
-// A node that is not ready answers only when it is asked, and may not have had the entry the first time.
-void Picker::ask_for_promises(SalvoKey key, Salvo& salvo) {
-  if (salvo.own || salvo.alone || context_.steady() < salvo.next_question) return;
-  salvo.next_question = context_.steady() + timing::kLastCall;
-  if (!std::ranges::all_of(salvo.parties, [](const auto& each) { return each.second.promised; }))
-    tell(key, salvo);
-}
-
 void Picker::decide(SalvoKey key, Salvo& salvo) {
   const auto awaited =
       std::ranges::find_if(salvo.parties, [&](const auto& each) { return is_awaited(salvo, each.first); });
@@ -216,10 +205,26 @@ void Picker::decide(SalvoKey key, Salvo& salvo) {
     for (const auto& [node, party] : salvo.parties) salvo.last_call += 2 * way_to(node);
     tell(key, salvo);
   } else if (context_.steady() >= salvo.last_call) {
-    name(key, salvo,
-         {salvo.bound, Picked::BOUND, awaited == salvo.parties.end() ? context_.self : awaited->first},
-         salvo.own);
+    give_up(key, salvo, awaited == salvo.parties.end() ? context_.self : awaited->first);
   }
+}
+
+// One that an earlier leader may have picked is dated by the salvos before it, so those go first.
+void Picker::give_up(SalvoKey key, Salvo& salvo, ProcessId awaited) {
+  if (salvo.picked) return;
+  std::set<SalvoKey> earlier;
+  for (const auto& [node, party] : salvo.parties) {
+    for (std::size_t i = 0; !salvo.own && i < party.destinations.size(); ++i) {
+      for (const SalvoKey other : open_.at(party.destinations[i])) {
+        if (salvos_.at(other).turn < salvo.turn) earlier.insert(other);
+      }
+    }
+  }
+  for (const SalvoKey other : earlier) {
+    give_up(other, salvos_.at(other), awaited);
+    if (!salvos_.at(other).picked) return;
+  }
+  name(key, salvo, {salvo.bound, Picked::BOUND, awaited}, salvo.own);
 }
 
 // As it is measured. The margin is at least enough for a follower's copy, in case the leader fails between
@@ -322,18 +327,6 @@ PlantTime Picker::soonest_unheard(SalvoKey key, const Salvo& salvo) const {
   return std::min(frame_start(frame_from(time, house), house), salvo.bound);
 }
 
-void Picker::note_unheard(SalvoKey key, const Salvo& salvo, Picked& picked) const {
-  std::set<DestinationId> unheard;
-  for (const auto& [node, party] : salvo.parties) {
-    if (!party.promised) unheard.insert(party.destinations.begin(), party.destinations.end());
-  }
-  if (unheard.empty()) return;
-  picked.mutable_unheard()->Add(unheard.begin(), unheard.end());
-  const PlantTime soonest = soonest_unheard(key, salvo);
-  picked.set_soonest_time(epoch_ns(soonest));
-  picked.set_soonest_frame(frame_from(soonest, context_.plant.house_rate).value);
-}
-
 // Of two open salvos for one destination, the later must not be picked for a sooner frame once the other has
 // its own. If the later is picked first, it replaces that route.
 void Picker::keep_order(SalvoKey key, const Salvo& salvo) {
@@ -367,7 +360,12 @@ void Picker::name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes) {
   picked.set_made(epoch_ns(context_.time()));
   picked.set_cause(choice.cause);
   picked.set_node(choice.node);
-  if (choice.cause == Picked::BOUND && (salvo.alone || !salvo.own)) note_unheard(key, salvo, picked);
+  PlantTime dated = time;
+  if (choice.cause == Picked::BOUND && (salvo.alone || !salvo.own)) {
+    dated = soonest_unheard(key, salvo);
+    picked.set_soonest_time(epoch_ns(dated));
+    picked.set_soonest_frame(frame_from(dated, context_.plant.house_rate).value);
+  }
   const bool has_waited = !salvo.called_off && (salvo.own || time == salvo.bound);
   for (const auto& [node, party] : salvo.parties) {
     if (has_ready_twins(salvo, node)) continue;
@@ -377,7 +375,6 @@ void Picker::name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes) {
       warning.set_reason(describe_unready(context_.plant, node) + ", so it may cut later than the rest");
     }
   }
-  const PlantTime dated = picked.unheard().empty() ? time : decode_time(picked.soonest_time());
   const auto close = [this, key] {
     if (const auto found = salvos_.find(key); found != salvos_.end()) release(key, found->second);
     on_closed_();
@@ -432,18 +429,9 @@ SteadyTime Picker::poll() {
     return salvo.closed && (context_.time() > salvo.picked || context_.steady() > salvo.last_call);
   });
   SteadyTime next = SteadyTime::max();
-  // In the log's order, since one that is given up on is dated by those before it.
-  boost::container::small_vector<std::pair<std::uint64_t, SalvoKey>, 16> undecided;
-  for (const auto& [key, salvo] : salvos_) {
-    if (!salvo.picked) undecided.emplace_back(salvo.turn, key);
-  }
-  std::ranges::sort(undecided);
-  for (const auto& [turn, key] : undecided) {
-    Salvo& salvo = salvos_.at(key);
-    decide(key, salvo);
-    if (salvo.picked) continue;
-    ask_for_promises(key, salvo);
-    next = std::min(next, std::max(salvo.last_call, context_.steady() + 1ms));
+  for (auto& [key, salvo] : salvos_) {
+    if (!salvo.picked) decide(key, salvo);
+    if (!salvo.picked) next = std::min(next, std::max(salvo.last_call, context_.steady() + 1ms));
   }
   return next;
 }

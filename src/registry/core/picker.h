@@ -46,8 +46,7 @@ class Picker {
   struct Party {
     std::vector<DestinationId> destinations;
     bool ready = false;
-    bool promised = false;  // it holds no pick, and takes none from an earlier leader
-    Nanos detour{0};        // by which the way to it is longer than its links are known to be
+    Nanos detour{0};  // by which the way to it is longer than its links are known to be
   };
   struct Salvo {
     PlantTime opens;
@@ -64,7 +63,6 @@ class Picker {
     PlantTime after;  // it must not come before the takes that were asked for before it
     std::map<SalvoKey, PlantTime> passed_by;  // later salvos for its destinations that were picked first
     SteadyTime last_call;
-    SteadyTime next_question;  // for promises
     std::optional<PlantTime> picked;
     PlantTime dated;           // the instant that its record then gets
     bool asked_again = false;  // its lone node
@@ -82,13 +80,12 @@ class Picker {
   Salvo& add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone, Revision entry);
   void release(SalvoKey key, Salvo& salvo);
   bool has_ready_twins(const Salvo& salvo, ProcessId node) const;
-  void ask_for_promises(SalvoKey key, Salvo& salvo);
   void decide(SalvoKey key, Salvo& salvo);
+  void give_up(SalvoKey key, Salvo& salvo, ProcessId awaited);
   Nanos way_to(ProcessId node) const;
   bool is_awaited(const Salvo& salvo, ProcessId node) const;
   Choice soonest(const Salvo& salvo) const;
   PlantTime soonest_unheard(SalvoKey key, const Salvo& salvo) const;
-  void note_unheard(SalvoKey key, const Salvo& salvo, pb::AmendEntry::Picked& picked) const;
   void name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes);
   void keep_order(SalvoKey key, const Salvo& salvo);
   void tell(SalvoKey key, const Salvo& salvo);

@@ -127,7 +127,7 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
     return take != nullptr && take->is_open();
   };
   if (time > salvo.time || std::ranges::none_of(salvo.routes, is_open)) return;
-  const bool is_sure = picked.unheard().empty();
+  const bool is_sure = picked.soonest_time() == 0;
   salvo.frame = decode_frame(is_sure ? picked.frame() : picked.soonest_frame());
   salvo.time = is_sure ? time : decode_time(picked.soonest_time());
   for (RouteResult& route : salvo.routes) {
@@ -140,7 +140,7 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
       take->opens = {};
       take->alone = false;
       take->named_by = revision_;
-      take->early = std::ranges::binary_search(picked.unheard(), route.destination);
+      take->early = !is_sure;
       for (auto later = take + 1; picked.holds_back_later() && later != timeline.takes.end(); ++later) {
         if (later->is_open()) later->opens = std::max(later->opens, time);
       }
@@ -164,8 +164,7 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
 void TakeChanges::end_taken_over(DestinationId destination, Timeline& timeline) {
   for (std::size_t i = timeline.takes.size(); i-- > 0;) {
     const Take& take = timeline.takes[i];
-    if (take.place == take.frame || !take.immediate || take.is_open() || take.early || take.reschedules > 0)
-      continue;
+    if (take.place == take.frame || !take.immediate || take.is_open() || take.reschedules > 0) continue;
     const Record* salvo = drafts_.record(take.key);
     RouteResult* route = drafts_.take(take.key, destination, take.route);
     if (salvo == nullptr || route == nullptr || !is_pending(route->state)) continue;
