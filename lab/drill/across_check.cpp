@@ -143,6 +143,18 @@ class AcrossCheck {
     return std::ranges::any_of(tape.route(*run), is_its) ? std::optional(tape.due(frame)) : std::nullopt;
   }
 
+  // A node that was still starting on the salvo's frame plays it from a later one, which the record must
+  // give.
+  bool started_on_it(const AcrossSalvo::Route& route, const boost::json::value& said,
+                     std::int64_t frame) const {
+    using namespace reading;
+    return text(field(said, "reason")).starts_with("its node restarted and started on it") &&
+           std::ranges::any_of(items(field(said, "levels")), [&](const boost::json::value& level) {
+             const std::int64_t from = number(field(level, "frame")).value_or(0);
+             return from > frame && shown_on(route, from);
+           });
+  }
+
   struct Fates {
     std::size_t on_time = 0;
     std::vector<std::size_t> late, refused, cancelled;  // by region
@@ -168,7 +180,7 @@ class AcrossCheck {
             .push_back(route.region);
       } else if (field(routes[i], "replaced") == true) {
         ++counts_["replaced"];
-      } else if (field(routes[i], "renamed") == true) {
+      } else if (field(routes[i], "renamed") == true || started_on_it(route, routes[i], frame)) {
         fates.late.push_back(route.region);
       } else if (const auto shown = shown_on(route, frame);
                  !shown || frame != first_due(destination, named).value) {

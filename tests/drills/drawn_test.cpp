@@ -37,8 +37,9 @@ TEST(Drawn, PlantsAreValidAndVaryWidely) {
 TEST(Drawn, CheckFindsNoErrorAtAnyScale) {
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     const double scale = seed == 1 ? 2 : seed % 2 == 0 ? kSmallestScale : 0.05;
-    for (const Finding& finding : check_plant(parse_plant(draw_plant(seed, scale), "drawn", seed))) {
-      EXPECT_THAT(finding.kind, testing::AnyOf(Finding::Kind::reach, Finding::Kind::single_point))
+    for (const fabric::Finding& finding : check_plant(parse_plant(draw_plant(seed, scale), "drawn", seed))) {
+      EXPECT_THAT(finding.kind,
+                  testing::AnyOf(fabric::Finding::Kind::reach, fabric::Finding::Kind::single_point))
           << seed << ": " << finding.message;
     }
   }
