@@ -26,6 +26,7 @@ Each page records a design decision: the problem, the options with their figures
 - [A process keeps its ports](kept-ports.md)
 - [Channel maps](channel-maps.md)
 - [Crossing the features in the seeded search](crossing-features.md)
+- [Tracing the search's charges on status and healing](tracing-the-search.md)
 - [Sound without a proof of one sample](wider-bounds.md)
 - [Big flows in the kernel](kernel-forwarding.md)
 - [Big pictures on every core](shards.md), with [`router-per-shard`](../experiments/router-per-shard)
