@@ -75,9 +75,33 @@ A take that a later open one covers does not cut on its bound. After a change of
 
 **A route's frame could be before its salvo's.** A take that was passed was moved to the later one's frame. It now gets only its place, and keeps its frame, as a rescheduled take does.
 And a leader that did not hear a node logged the bound, though that node might hold a pick. The salvo now gets the soonest frame that could have been picked, and its routes are `renamed` to the bound.
-A node no longer picks for itself behind an open salvo or around a cue, since an unheard pick would then change the order.
+A node no longer picks for itself behind an open salvo, since an unheard pick would then change the order.
 
 `pick_frames` makes every salvo open. The search draws it from seed 3,000,000,000,000 on, with takes that pass a waiting salvo, and the independent check has `--pick-frames`.
+
+## Twenty wrong answers in 12,000 seeds
+
+The search from seed 1,799,595,580,000,000 gave these, all with `pick_frames`. One of each kind or more is kept in `tests/drills/found/`.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 7 `not_linearizable` | A pick for the very instant of a later cue was put after it, and won. | No cue lies between a pick and its bound. |
+| 1 `withdrawn_fired` | A node missed the pick, and cut on the bound, after a cue that the log had behind it. | The same. Takes then need not carry cues' instants. |
+| 5 `lost_change`, 2 `not_linearizable` | A passed take was answered `accepted` for a frame after the later take's, since its node was not heard, or that take had been rescheduled. | It is replaced whenever its salvo's frame is after the later take's place. |
+| 2 `withdrawn_renamed` | An open take was withdrawn, so its salvo was answered with the bound. The pick then changed that. | It is withdrawn only once it has its frame. |
+| 2 `withdrawn_renamed` | The judge took the bound for a new frame, once the sooner pick was known. | The judge. |
+| 1 `unnamed_cut` | A lone node picked, cut and died before a leader heard it. | Its journal keeps the frame. |
+
+A salvo with a cue between its forecast and its bound is now armed or forecast. What that costs in time was not measured.
+
+The search meets these too seldom to show that they are gone, so [a denser draw](../experiments/picking/crowded.py) puts four crowds of takes, cues, stalls and failovers in each run.
+Before these fixes 16 of its first 100 seeds failed, some by a cause in arming. After them 1 of its first 700 did, by a fault of the judge, which looked for a picked cut on its bound.
+
+Three first fixes were wrong or needless.
+
+- **Having a node that is not ready promise a new leader that it holds no pick.** It mended every seed, but not a node that is dead. The salvo's date is already a bound on any pick, so no promise is needed.
+- **Making a cue wait for a new leader's pick.** With a stalled node it waited until its frame had passed. It now closes that salvo when it has no more time.
+- **Reading the pick from the journal's timeline.** The entry that closes the take overwrites it there, up to 0.2 s before the cut is settled.
 
 ## What stands in the way
 
@@ -96,8 +120,8 @@ A node no longer picks for itself behind an open salvo or around a cue, since an
 
 ## Limits
 
-A lone node that picks while nobody hears it is answered with the bound, and its next report puts the record right. If it dies first, the record says `resumed`, and the true frame is lost.
-So it is for a node that misses the pick, cuts on the bound, and dies before it is heard. With no leader a salvo cuts on its bound, and its answer is `unknown`.
+A lone node that picks while nobody hears it is answered with the bound, and its next report or its journal puts the record right. So it is for a node that misses the pick, and cuts on the bound.
+With no leader a salvo cuts on its bound, and its answer is `unknown`.
 [The known issues](../docs/known-issues.md) have the rest.
 
 ## An independent check

@@ -14,7 +14,8 @@ bool is_long_after(const Hearing& hearing, TrueTime due, TrueTime stopped) {
 // Whether a take that stands fired that long after `stopped`.
 bool outlived(const Hearing& hearing, const Take& take, TrueTime stopped) {
   if (!take.fired || take.withdrawn() || take.salvo->may_be_cancelled()) return false;
-  return is_long_after(hearing, hearing.tapes[*take.destination].due(take.named.back()), stopped);
+  const std::int64_t frame = take.picked == take.fired ? *take.fired : take.named.back();
+  return is_long_after(hearing, hearing.tapes[*take.destination].due(frame), stopped);
 }
 
 // Whether each of its flows was playing when it was stopped, or another take had been asked to put it there

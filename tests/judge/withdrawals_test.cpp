@@ -115,6 +115,40 @@ TEST(Withdrawals, TheBoundThatATakeWasWithdrawnWithIsNoNewFrameOnceItsPickIsKnow
   }
 }
 
+TEST(Withdrawals, ACancelIsHeldToThePickThatATakeCutOnAndNotToItsBound) {
+  const auto judged = [](std::int64_t picked) {
+    Stage stage;
+    stage.post("a", 10, "accepted", 20, {{"mon1", "cam2", "accepted", 50}});
+    const std::string reason = "it cut on a frame that was picked while its node was out of touch";
+    for (const auto& [method, at] : {std::pair("DELETE", 26), std::pair("GET", 250)}) {
+      stage.ask(method, "a", at, "accepted", 20,
+                {{.destination = "mon1", .source = "cam2", .rescheduled_to = picked, .reason = reason}});
+    }
+    return cut_on(stage, picked);
+  };
+  EXPECT_THAT(judged(25), IsEmpty());
+  EXPECT_THAT(judged(45), ElementsAre("cut_after_cancel"));
+}
+
+// It takes what is playing, so no cut shows. By its bound a later take has the destination.
+TEST(AsRun, ATakeThatCutOnAPickIsJudgedOnThatFrame) {
+  const auto judged = [](std::int64_t picked) {
+    Stage stage;
+    stage.post("a", 10, "accepted", 40, {{"mon1", "cam1", "accepted", 65}});
+    stage.post("b", 20, "accepted", 50, {{"mon1", "cam2"}});
+    stage.ask("GET", "a", 250, "accepted", 40,
+              {{.destination = "mon1",
+                .source = "cam1",
+                .rescheduled_to = picked,
+                .reason = "it cut on a frame that was picked while its node was out of touch"}});
+    stage.record("GET", std::string(kAsRun) + "a", "", 290, 200,
+                 R"({"id": "a", "routes": [{"result": "cut", "levels": []}]})");
+    return cut_on(stage, 50);
+  };
+  EXPECT_THAT(judged(45), IsEmpty());
+  EXPECT_THAT(judged(55), ElementsAre("false_history"));
+}
+
 // Two takes name frame 50, and the second wins it.
 TEST(AsRun, NamesOnlyTheTakeThatPlayedWithItsSourcesAndFrame) {
   const auto judged = [](const std::string& id, const std::string& from, const std::string& to,

@@ -292,7 +292,6 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
 void Agent::hold_picks(PlantTime now) {
   for (const auto& [destination, key, time] : open_.take_picks()) {
     crosspoints_[slots_[destination]].pick(key, time, now);
-    journal_.note_timeline(destination);
     refresh(slots_[destination]);
   }
 }

@@ -66,6 +66,7 @@ class Crosspoint {
     return has_fired(take) && has_aired(runs_[take].state) && runs_[take].frame != kNever &&
            !runs_[take].on_trial;
   }
+  std::optional<FrameNumber> held_frame(std::size_t take) const { return runs_[take].held_frame; }
   const Take* find_open(SalvoKey key) const;
   FrameNumber soonest(const Take& take) const;  // that it may cut on
   bool awaits_vouching() const { return awaits_vouching_; }

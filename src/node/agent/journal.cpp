@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/digest.h"
+#include "control/timing.h"
 #include "node/agent/crosspoint.h"
 
 namespace fabric {
@@ -24,8 +25,10 @@ std::uint64_t mark_of(const Destination& destination, SalvoKey key, FrameNumber 
 
 std::vector<pb::Blemish> Journal::open(JournalDisk disk, const Plant& plant) {
   pb::JournalEntry found = JournalFile::read(std::exchange(disk.bytes, {}));
-  for (const pb::JournalEntry::Cuts& each : found.cuts())
+  for (const pb::JournalEntry::Cuts& each : found.cuts()) {
     recalled_marks_.insert(each.marks().begin(), each.marks().end());
+    for (const auto& pick : each.picks()) recalled_picks_[pick.mark()] = FrameNumber{pick.frame()};
+  }
   std::vector<pb::Blemish> untold;
   if (std::ranges::count(plant.edition.digests, found.edition()) != 0) {  // or else its ids mean nothing
     for (const std::string& bytes : found.outages()) {
@@ -40,13 +43,7 @@ std::vector<pb::Blemish> Journal::open(JournalDisk disk, const Plant& plant) {
   }
   if (!recalled_.has_position()) recalled_.clear_timelines();  // it may lack their cuts too
   for (const pb::Timeline& timeline : recalled_.timelines()) {
-    const DestinationId id = timeline.destination();
-    for (const pb::Take& take : timeline.takes()) {
-      recalled_takes_.emplace(id, take.key());
-      if (take.opens() != 0 && id < plant.destinations.size() &&
-          recalled_marks_.contains(mark_of(plant.destinations[id], take.key(), FrameNumber{take.place()})))
-        recalled_picks_[{id, take.key()}] = FrameNumber{take.place() + take.delay()};
-    }
+    for (const pb::Take& take : timeline.takes()) recalled_takes_.emplace(timeline.destination(), take.key());
   }
   aside_ = disk.aside;
   if (aside_) file_ = std::make_shared<JournalFile>(std::move(disk), recalled_);
@@ -56,20 +53,36 @@ std::vector<pb::Blemish> Journal::open(JournalDisk disk, const Plant& plant) {
 // A take that the journal lacks may have aired all the same, since the disk may be new.
 void Journal::recall(const Destination& destination, DestinationId id, Timeline& timeline) const {
   if (recalled_marks_.empty() && recalled_takes_.empty()) return;
+  const auto has_aired = [&](SalvoKey key, FrameNumber place) {
+    return recalled_marks_.contains(mark_of(destination, key, place)) || pick_of(destination, key, place);
+  };
   for (Take& take : timeline.takes) {
-    take.aired = take.aired || recalled_picks_.contains({id, take.key}) ||
-                 recalled_marks_.contains(mark_of(destination, take.key, take.place));
+    take.aired = take.aired || has_aired(take.key, take.place);
     take.unaired = !take.aired && recalled_takes_.contains({id, take.key});
   }
   for (Withdrawal& each : timeline.withdrawn)
-    each.aired = recalled_picks_.contains({id, each.key}) ||
-                 recalled_marks_.contains(mark_of(destination, each.key, first_due(destination, each.due)));
+    each.aired = has_aired(each.key, first_due(destination, each.due));
 }
 
-void Journal::recall_picks(Crosspoint& crosspoint) const {
-  for (auto each = recalled_picks_.lower_bound({crosspoint.id(), 0});
-       each != recalled_picks_.end() && each->first.first == crosspoint.id(); ++each)
-    crosspoint.recall_pick(each->first.second, each->second);
+// One that is further from its place is of another take with the same id.
+std::optional<FrameNumber> Journal::pick_of(const Destination& destination, SalvoKey key,
+                                            FrameNumber place) const {
+  if (recalled_picks_.empty()) return std::nullopt;
+  const auto found = recalled_picks_.find(mark_of(destination, key, {}));
+  if (found == recalled_picks_.end() ||
+      std::abs(found->second - place) > timing::kLongestOpen / frame_period(destination.rate) + 1)
+    return std::nullopt;
+  return found->second;
+}
+
+void Journal::recall_picks(const Destination& destination, Crosspoint& crosspoint) const {
+  const auto recall = [&](SalvoKey key, FrameNumber place) {
+    if (const auto frame = pick_of(destination, key, place)) crosspoint.recall_pick(key, *frame);
+  };
+  const Timeline& timeline = crosspoint.timeline();
+  for (const Take& take : std::span(timeline.takes.data(), crosspoint.in_sight()))
+    recall(take.key, take.place);
+  for (const Withdrawal& each : timeline.withdrawn) recall(each.key, first_due(destination, each.due));
 }
 
 void Journal::note_era() {
@@ -82,9 +95,12 @@ void Journal::note_cuts(const Destination& destination, const Crosspoint& crossp
   Marks marks;
   for (std::size_t take = 0; take < crosspoint.in_sight(); ++take) {
     const Take& each = crosspoint.timeline().takes[take];
-    if (crosspoint.has_played(take)) marks.push_back(mark_of(destination, each.key, each.place));
+    if (!crosspoint.has_played(take)) continue;
+    marks.aired.push_back(mark_of(destination, each.key, each.place));
+    if (const auto frame = crosspoint.held_frame(take))
+      marks.picks.emplace_back(mark_of(destination, each.key, {}), *frame);
   }
-  if (marks.empty() || std::exchange(aired_[crosspoint.id()], marks) == marks) return;
+  if (marks.aired.empty() || std::exchange(aired_[crosspoint.id()], marks) == marks) return;
   cuts_.insert(crosspoint.id());
 }
 
@@ -101,7 +117,12 @@ void Journal::poll(SteadyTime now, const Fill& fill) {
   for (const DestinationId id : std::exchange(cuts_, {})) {
     pb::JournalEntry::Cuts& cuts = *entry.add_cuts();
     cuts.set_destination(id);
-    cuts.mutable_marks()->Add(aired_[id].begin(), aired_[id].end());
+    cuts.mutable_marks()->Add(aired_[id].aired.begin(), aired_[id].aired.end());
+    for (const auto& [mark, frame] : aired_[id].picks) {
+      pb::JournalEntry::Cuts::Pick& pick = *cuts.add_picks();
+      pick.set_mark(mark);
+      pick.set_frame(frame.value);
+    }
   }
   is_writing_ = true;
   const auto took = std::make_shared<std::optional<Nanos>>();

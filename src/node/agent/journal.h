@@ -25,7 +25,7 @@ class Journal {
   void recall(const Destination& destination, DestinationId id, Timeline& timeline) const;
 
   // Gives it the frames on which an earlier run cut open takes, since no replica may know them.
-  void recall_picks(Crosspoint& crosspoint) const;
+  void recall_picks(const Destination& destination, Crosspoint& crosspoint) const;
 
   void set_on_air(bool on_air) { is_on_air_ = on_air; }  // in a hand-over, the file is the other process's
 
@@ -46,7 +46,15 @@ class Journal {
   void poll(SteadyTime now, const Fill& fill);
 
  private:
-  using Marks = boost::container::small_vector<std::uint64_t, 2>;
+  // As in a JournalEntry's Cuts.
+  struct Marks {
+    boost::container::small_vector<std::uint64_t, 2> aired;
+    boost::container::small_vector<std::pair<std::uint64_t, FrameNumber>, 1> picks;
+
+    bool operator==(const Marks&) const = default;
+  };
+
+  std::optional<FrameNumber> pick_of(const Destination& destination, SalvoKey key, FrameNumber place) const;
 
   std::shared_ptr<JournalFile> file_;
   decltype(JournalDisk::aside) aside_;
@@ -54,7 +62,7 @@ class Journal {
   pb::JournalEntry recalled_;
   std::set<std::uint64_t> recalled_marks_;
   std::set<std::pair<DestinationId, SalvoKey>> recalled_takes_;
-  std::map<std::pair<DestinationId, SalvoKey>, FrameNumber> recalled_picks_;
+  std::map<std::uint64_t, FrameNumber> recalled_picks_;
 
   Changes changes_;
   std::map<DestinationId, Marks> aired_;  // of the takes that are still on their timelines

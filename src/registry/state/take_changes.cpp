@@ -158,9 +158,8 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
   }
 }
 
-// A take whose salvo's frame was picked after that of a later one never plays, whatever then becomes of that
-// one. The log says so at once, and so does the first answer. If its node may hold another pick, it must
-// tell.
+// A take whose salvo's frame is after that of a later one never plays, whatever then becomes of that one. The
+// log says so at once, and so does the first answer. Even a node that was not heard holds no sooner pick.
 void TakeChanges::end_taken_over(DestinationId destination, Timeline& timeline) {
   for (std::size_t i = timeline.takes.size(); i-- > 0;) {
     const Take& take = timeline.takes[i];
