@@ -16,6 +16,7 @@ namespace {
 
 namespace asio = boost::asio;
 
+constexpr std::size_t kRingBytesPerReader = 512 << 20;
 constexpr std::size_t kDestinationsPerReader = 2'500;
 
 }  // namespace
@@ -62,13 +63,16 @@ bool RealTime::watch_added(const Plant& plant, const std::filesystem::path& dir,
 
 void RealTime::watch(const Plant& plant, const std::filesystem::path& dir, unsigned readers, Judge& judge) {
   std::size_t destinations = 0;
+  std::size_t bytes = 0;
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {
     const auto path = runtime::ring_path(dir, plant.processes[id].name);
     if (plant.processes[id].destinations.empty() || !std::filesystem::exists(path)) continue;
     judge.attach(id, map_ring(path));
+    bytes += std::filesystem::file_size(path);
     destinations += plant.processes[id].destinations.size();
   }
-  const auto needed = static_cast<unsigned>(1 + destinations / kDestinationsPerReader);
+  const auto needed =
+      static_cast<unsigned>(1 + std::max(destinations / kDestinationsPerReader, bytes / kRingBytesPerReader));
   if (destinations > 0) judge.watch(runtime::true_now, readers != 0 ? readers : needed);
   runtime::run_in_real_time(runtime::Urgency::takes);  // operators send on schedule
   judge.enlist();

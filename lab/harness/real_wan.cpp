@@ -9,13 +9,16 @@
 #include <fstream>
 #include <sstream>
 
+#include "host/runtime/pin.h"
 #include "host/runtime/true_clock.h"
 #include "lab/harness/files.h"
 
 namespace fabric::lab {
 namespace {
 
-constexpr std::size_t kDatagramThreads = 4;
+// A thread carries about 4 Gbit/s, and the kernel deals out the links unevenly. One that is full would add a
+// queue and losses of its own to the drill's weather.
+std::size_t datagram_threads() { return std::max<std::size_t>(runtime::allowed_cpus().size() / 2, 4); }
 
 // A search holds up all control. One for each of a crowd of callers would time them out, and bring others.
 constexpr Nanos kRestFromSearching = 500ms;
@@ -33,9 +36,12 @@ std::string route_through(const std::string& name, int table) {
   const std::filesystem::path settings = "/proc/sys/net/ipv4/conf";
   for (const char* setting : {"route_localnet", "accept_local"}) write_file(settings / name / setting, "1");
   for (const char* each : {"all", name.c_str()}) write_file(settings / each / "rp_filter", "0");
+  // The kernel tries the rules in turn for every packet, so one that comes back skips the hundreds that
+  // divert.
   return fmt::format(
-      "link set {0} up mtu 65535 txqueuelen 10000\nroute add default dev {0} src 127.0.0.1 table {1}\n", name,
-      table);
+      "link set {0} up mtu 65535 txqueuelen 10000\nroute add default dev {0} src 127.0.0.1 table {1}\n"
+      "rule add pref 50 iif {0} lookup local\n",
+      name, table);
 }
 
 // What follows an IPv4 header, if there is this much of it. The kernel also sends IPv6 on a new interface.
@@ -63,7 +69,7 @@ RealWan::RealWan(const Plant& plant, std::uint16_t base_port, std::uint64_t seed
     : plant_(plant),
       layout_(plant, base_port),
       lines_(seed),
-      datagrams_("datagrams", kDatagramThreads, std::bind_front(&RealWan::pass_datagram, this)),
+      datagrams_("datagrams", datagram_threads(), std::bind_front(&RealWan::pass_datagram, this)),
       segments_("segments", 1, std::bind_front(&RealWan::pass_segment, this)) {
   assert(in_own_network);
   datagrams_.pass_batches_whole(true);

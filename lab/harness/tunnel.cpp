@@ -19,6 +19,16 @@ constexpr unsigned kUdpSegmentation = 0x20 | 0x40;  // TUN_F_USO4 and TUN_F_USO6
 constexpr std::size_t kLargestPacket = 65'536;
 constexpr Nanos kNoticeStopWithin = 20ms;
 
+// A batch waits in the buffer that it was read into, which is then used again.
+constexpr std::size_t kLeastUncopied = 16 << 10;
+
+using Buffer = std::vector<std::uint8_t>;
+
+struct Packet {
+  Buffer bytes;
+  std::size_t size = 0;
+};
+
 }  // namespace
 
 Tunnel::Tunnel(const std::string& name, std::size_t threads, Fate fate) : fate_(std::move(fate)) {
@@ -39,18 +49,26 @@ void Tunnel::pass_batches_whole(bool whole) {
 
 void Tunnel::relay(const std::stop_token& stop, int queue) const {
   runtime::run_in_real_time(runtime::Urgency::witness);  // a real network does not wait for the plant's CPUs
-  std::vector<std::uint8_t> buffer(kOffloadHeader + kLargestPacket);
-  std::multimap<TrueTime, std::vector<std::uint8_t>> under_way;
+  std::vector<Buffer> spare;
+  std::multimap<TrueTime, Packet> under_way;
   while (!stop.stop_requested()) {
     const TrueTime now = runtime::true_now();
     for (; !under_way.empty() && under_way.begin()->first <= now; under_way.erase(under_way.begin())) {
-      const auto& packet = under_way.begin()->second;
-      runtime::checked(write(queue, packet.data(), packet.size()), "the kernel would not take a packet back");
+      auto& [bytes, size] = under_way.begin()->second;
+      runtime::checked(write(queue, bytes.data(), size), "the kernel would not take a packet back");
+      if (size >= kLeastUncopied) spare.push_back(std::move(bytes));
     }
+    if (spare.empty()) spare.emplace_back(kOffloadHeader + kLargestPacket);
+    Buffer& buffer = spare.back();
     if (const ssize_t size = read(queue, buffer.data(), buffer.size()); size > 0) {
       const Bytes packet = Bytes(buffer).first(size);
-      if (const auto arrival = fate_(packet.subspan(kOffloadHeader)))
-        under_way.emplace(*arrival, std::vector(packet.begin(), packet.end()));
+      const auto arrival = fate_(packet.subspan(kOffloadHeader));
+      if (arrival && packet.size() < kLeastUncopied) {
+        under_way.emplace(*arrival, Packet{{packet.begin(), packet.end()}, packet.size()});
+      } else if (arrival) {
+        under_way.emplace(*arrival, Packet{std::move(buffer), packet.size()});
+        spare.pop_back();
+      }
       continue;
     }
     const Nanos next = under_way.empty() ? Nanos::max() : under_way.begin()->first - runtime::true_now();
