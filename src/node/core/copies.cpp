@@ -1,20 +1,29 @@
 #include "node/core/copies.h"
 
 #if defined(__SSE2__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+#define FABRIC_STREAMS
 #include <emmintrin.h>
 
 #include <algorithm>
+#endif
+
+namespace fabric {
+namespace {
+
+using Copy = std::pair<std::uint8_t*, Bytes>;
+
+#ifdef FABRIC_STREAMS
 
 // An ordinary store first reads the line that it is about to replace, which takes nearly half of the time.
 // Where one copy ends as the next begins they are stitched, since a single such store in a line would cost as
 // much.
-void fabric::Copies::make() const {
+void make_uncached(std::span<const Copy> list) {
   constexpr std::size_t kStep = sizeof(__m128i);
   const auto stream = [](std::uint8_t* to, const std::uint8_t* from) {
     _mm_stream_si128(reinterpret_cast<__m128i*>(to), _mm_loadu_si128(reinterpret_cast<const __m128i*>(from)));
   };
   bool stitched = false;
-  for (auto each = list_.begin(); each != list_.end(); ++each) {
+  for (auto each = list.begin(); each != list.end(); ++each) {
     std::uint8_t* const to = each->first;
     const std::uint8_t* const from = each->second.data();
     const std::size_t size = each->second.size();
@@ -25,7 +34,7 @@ void fabric::Copies::make() const {
     }
     for (; at + kStep <= size; at += kStep) stream(to + at, from + at);
     const auto next = each + 1;
-    stitched = at != size && size >= kStep && next != list_.end() && next->first == to + size &&
+    stitched = at != size && size >= kStep && next != list.end() && next->first == to + size &&
                next->second.size() >= kStep;
     if (stitched) {
       std::uint8_t seam[2 * kStep];
@@ -41,8 +50,19 @@ void fabric::Copies::make() const {
 
 #else
 
-void fabric::Copies::make() const {
-  for (const auto& [to, from] : list_) copy_short(to, from);
+void make_uncached(std::span<const Copy> list) {
+  for (const auto& [to, from] : list) copy_short(to, from);
 }
 
 #endif
+
+}  // namespace
+
+void copy_uncached(std::uint8_t* to, Bytes from) {
+  const Copy copy{to, from};
+  make_uncached({&copy, 1});
+}
+
+void Copies::make() const { make_uncached(list_); }
+
+}  // namespace fabric

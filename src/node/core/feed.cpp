@@ -18,7 +18,8 @@ std::size_t data_size(const std::uint8_t* payload) {
 }
 
 void put(std::uint8_t* to, Bytes from, Copies* later) {
-  later != nullptr ? later->add(to, from) : copy_short(to, from);
+  if (later != nullptr) return later->add(to, from);
+  from.size() < kLeastUncachedBytes ? copy_short(to, from) : copy_uncached(to, from);
 }
 
 }  // namespace
@@ -88,7 +89,8 @@ void Feed::prefetch_store(const wire::Run& run) const {
   if (first + run.count <= latest_.end) return;
   const std::size_t at = offset_of(first);
   prefetch(run.data, std::min(run.size(), kLongestPrefetch));
-  prefetch<true>(ring_.get() + at, std::min({run.size(), ring_bytes() - at, kLongestPrefetch}));
+  if (run.size() < kLeastUncachedBytes)
+    prefetch<true>(ring_.get() + at, std::min({run.size(), ring_bytes() - at, kLongestPrefetch}));
   if (stamp_of(run).claim() != latest_.stamp.claim())
     prefetch<true>(earlier_.data(), std::min(earlier_.size() * sizeof(Stretch), kLongestPrefetch));
 }
@@ -286,7 +288,7 @@ Bytes Feed::picture(FrameNumber frame) const {
           compressed_ ? coded_size({start_of(frame)}) : packing_->unit_bytes()};
 }
 
-std::size_t Feed::copy(const FrameParts& parts, MutableBytes out) const {
+std::size_t Feed::copy(const FrameParts& parts, MutableBytes out, bool reads_back) const {
   const std::size_t at = offset_of(parts.first) + parts.skip + packing_->length_bytes();
   const Essence essence = packing_->format().essence;
   const std::size_t size = essence == Essence::audio   ? parts.bytes
@@ -294,8 +296,11 @@ std::size_t Feed::copy(const FrameParts& parts, MutableBytes out) const {
                            : essence == Essence::video ? packing_->unit_bytes()
                                                        : data_size(ring_.get() + at);
   const std::size_t before_wrap = std::min(size, ring_bytes() - at);
-  std::memcpy(out.data(), ring_.get() + at, before_wrap);
-  if (size > before_wrap) std::memcpy(&out[before_wrap], ring_.get(), size - before_wrap);
+  const auto copy_part = [&](std::uint8_t* to, Bytes from) {
+    reads_back || from.size() < kLeastUncachedBytes ? copy_short(to, from) : copy_uncached(to, from);
+  };
+  copy_part(out.data(), {ring_.get() + at, before_wrap});
+  if (size > before_wrap) copy_part(&out[before_wrap], {ring_.get(), size - before_wrap});
   return size;
 }
 

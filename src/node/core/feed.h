@@ -56,8 +56,9 @@ class Feed {
   bool is_tagged() const { return tagged_; }
   bool has_other_stream(const FrameParts& parts, StreamTag named) const;
 
-  // Of a frame that check() has just found complete, and that is not lodged. Returns the size.
-  std::size_t copy(const FrameParts& parts, MutableBytes out) const;
+  // Of a frame that check() has just found complete, and that is not lodged. Returns the size. Unless this
+  // thread `reads_back` the copy, a long one bypasses the cache.
+  std::size_t copy(const FrameParts& parts, MutableBytes out, bool reads_back = true) const;
 
   // Likewise, the size of a compressed one.
   std::size_t coded_size(const FrameParts& parts) const;

@@ -671,8 +671,8 @@ void Playout::write(std::size_t index, Group& group, const OutputFrame& frame) {
     if (!needs_picture(index) && format.essence == Essence::video) {
       level.bytes = room.first(0);
     } else if (level.mark == Mark::none) {
-      level.bytes =
-          room.first(drawn ? parts_[i].feed->picture(frame.frame).size() : copy_level(group, i, room));
+      level.bytes = room.first(drawn ? parts_[i].feed->picture(frame.frame).size()
+                                     : copy_level(output, group, i, room));
     } else {
       const Bytes black = outputs_[index].levels[i].black_frame;
       if (!is_blank && (!drawn || format.compressed()))
@@ -691,9 +691,10 @@ void Playout::write(std::size_t index, Group& group, const OutputFrame& frame) {
   frames_marked_ += marked ? 1 : 0;
 }
 
-std::size_t Playout::copy_level(const Group& group, std::size_t level, MutableBytes out) {
+std::size_t Playout::copy_level(const Output& output, const Group& group, std::size_t level,
+                                MutableBytes out) {
   const Part& part = parts_[level];
-  if (!levels_[level].mapped) return part.feed->copy(part.packets, out);
+  if (!levels_[level].mapped) return part.feed->copy(part.packets, out, output.sent_out || output.maps);
   if (unmapped_.size() < part.packets.bytes) unmapped_.resize(part.packets.bytes);
   const Bytes whole = Bytes(unmapped_).first(part.feed->copy(part.packets, unmapped_));
   return pick_channels(whole, part.feed->packing().format(), part.channels, out, group.formats[level]);

@@ -172,7 +172,7 @@ class Playout {
   bool is_shareable(std::size_t index, const Group& group, std::size_t level) const;
   const Original* original_for(std::size_t index, const Group& group, std::size_t level, FlowId flow) const;
   void write(std::size_t index, Group& group, const OutputFrame& frame);
-  std::size_t copy_level(const Group& group, std::size_t level, MutableBytes out);
+  std::size_t copy_level(const Output& output, const Group& group, std::size_t level, MutableBytes out);
   void lay_inserts(const Output& output, const Group& group, MutableBytes slot);
 
   // In playout_laggards.cpp.

@@ -178,6 +178,37 @@ TEST(Feed, GivesEveryPictureWholeWhereverItWasLodged) {
   for (const Buffer& room : rooms) EXPECT_EQ(room.back(), 0xEE);
 }
 
+TEST(Feed, GivesLongFramesWholeWhenTheyBypassTheCache) {
+  // Frames differ in size, so their copies begin and end all over a line, and some wrap round the ring.
+  const Packing packing({.essence = Essence::audio, .channels = 13, .samples_per_packet = 24});
+  const FrameNumber start{90'000'000'000};
+  PacketNumber next = packing.parts(start, kRate).first;
+  Feed feed(packing, 80ms, next);
+  std::minstd_rand dice(5);
+  Buffer sent;
+  for (FrameNumber frame = start; frame < start + 50; ++frame) {
+    const FrameParts parts = packing.parts(frame, kRate);
+    Buffer run((parts.end - next) * packing.packet_bytes());
+    ASSERT_GT(run.size(), 2 * kLeastUncachedBytes);
+    std::ranges::generate(run, std::ref(dice));
+    ASSERT_EQ(feed.store({.data = run.data(),
+                          .first = static_cast<std::uint32_t>(next.value),
+                          .packet_bytes = static_cast<std::uint16_t>(packing.packet_bytes()),
+                          .count = static_cast<std::uint8_t>(parts.end - next)}),
+              Arrival::stored);
+    sent.insert(sent.end(), run.begin(), run.end());
+    next = parts.end;
+
+    const std::size_t shift = dice() % kCacheLine;
+    const std::size_t at = sent.size() - (parts.end - parts.first) * packing.packet_bytes() + parts.skip;
+    Buffer out(parts.bytes + 2 * kCacheLine);
+    Buffer right = out;
+    std::ranges::copy(Bytes(sent).subspan(at, parts.bytes), &right[shift]);
+    ASSERT_EQ(feed.copy(parts, MutableBytes(out).subspan(shift), false), parts.bytes);
+    ASSERT_EQ(out, right);
+  }
+}
+
 TEST(Copies, PutEveryByteInPlaceWhateverTheirSizesAndSeams) {
   std::minstd_rand dice(3);
   Buffer from(4000);
