@@ -146,6 +146,8 @@ Each page records a design decision: the problem, the options with their figures
 - [The figures of release 0.9](figures-0.9.md)
 - [Larkspur on 12 cores](cores.md)
 - [Copying once, and what stands in the way of halving the cost](pages.md)
+- [Small National collapsed in the lab's network](small-national.md)
+- [Overload and cost: each aim, and what stands in the way](table-b.md)
 - [One process for a host](chassis.md), with [`chassis`](../experiments/chassis)
 - [The media path waits for memory](cold-memory.md), with [`huge-text`](../experiments/huge-text)
 - [The tail: stalls, margins and memory](stalls.md)

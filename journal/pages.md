@@ -40,6 +40,8 @@ Small National was 22%, 66% and 83% clean before, and 20%, 4% and 16% now, each 
 
 ## Why Small National collapses
 
+The conclusion here was wrong: [the lab's own network was full](small-national.md).
+
 **Its hub routers each fill a core, in a124d363 too. Pages, pipes and shedding do not cause the collapse. Which change made it deeper was not found.**
 
 Each run is `fabric-lab drill small-national --seconds 6`, with seeds 41 to 43 in order. The cases ran in turn, on two 32-core EPYC virtual machines that ran nothing else. No run is left out, and no frame was misaligned.
@@ -64,8 +66,6 @@ Each run is `fabric-lab drill small-national --seconds 6`, with seeds 41 to 43 i
   We infer that a full router's queue is measured as a longer link. a124d363 was charged in three of its six runs.
 - **The gap is real, but its size is not known.** c678e246 was under a124d363 in all three pairs, as in the three above. But a124d363 itself ran from 30% to 91% on the same seeds.
   29b4201c was under it in two pairs of three, which neither blames nor clears 0.8.0's fixes.
-
-The next step is to profile one hub router in a124d363 and in 2cfae6f8, at a load just under its limit, where cost can be compared without a collapse. To play this plant, a hub router needs less work or more threads.
 
 ## The limits
 
