@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "control/switching.h"
 #include "lab/judge/excuses.h"
 #include "lab/judge/fallbacks.h"
 #include "plant/fallbacks.h"
@@ -19,9 +20,10 @@ class FallbackCheck {
   void run() {
     const FrameSpan* before = nullptr;
     for (const FrameSpan& run : tape_.runs()) {
-      const bool was_down =
-          run.flaw == Flaw::skipped &&
-          hearing_.faults.any({run.due, run.last_due}, FaultNote::Kind::down, destination_.node);
+      // It may have started again before the first frame that it left out was due.
+      const Window unwritten{run.due - tape_.grid().period() - kWriteAhead, run.last_due};
+      const bool was_down = run.flaw == Flaw::skipped &&
+                            hearing_.faults.any(unwritten, FaultNote::Kind::down, destination_.node);
       if (run.flaw == Flaw::skipped && !was_down) continue;
       if (!run.route_known) {  // it has restarted, or the judge was not looking
         before = nullptr;
