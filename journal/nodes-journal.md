@@ -26,8 +26,8 @@ The thread that plays out only encodes changes, 2,000 takes at a time. Another t
 
 Before a recovery, the journal then comes in as a push, and the node is estranged like one that had run throughout. After one, [it is adopted first](#what-was-done-about-them). Until the replica can tell, it sends the node nothing.
 
-**A cue on trial.** The node starts on it, and reports nothing of it until its media comes. If after a second only the earlier sources have come, it misses, and fails as any take does.
-Starting on the earlier sources and cutting later would air them in the common case. The cost is that after a power cut, such a cue fails if its source boots over a second later than both its node and the earlier source.
+**A cue on trial.** The node starts on it, and reports nothing of it until its media comes. If after a second only the earlier sources have come, and [a witness](#a-witness-for-a-dead-source) says that its source has been absent since its frame, it misses, and fails as any take does.
+Starting on the earlier sources and cutting later would air them in the common case.
 
 A twin tries no cue, since the other may have aired it.
 
@@ -102,16 +102,40 @@ A folder holds no keys, so CI sees only each venue's status. Once, with the old 
 
 | | Cause | Change | Left | Test |
 |---|---|---|---|---|
-| 1 | The node played from its journal, and was adopted afterwards. A cue that it had started on then stood, as one that had cut before the cancel or lock. | If the grant is of a later epoch, the node takes only its position and settings from the journal, and offers the timelines as its holdings. It starts on the push that follows its adoption, as any node does. | Before a recovery no push will come, so the node still starts at once. | `LostCuesThatAreDue` |
-| 2 | A missing cut was taken as proof, whatever the state of the file. | Any byte but zero after the last sound entry makes the file *stale*. It then has no position and no timelines. Its cuts and outages still count, since they are facts. A file in a folder that cannot be written is stale too. | An old copy with no damage. | `UnheardCue.AndABadByte`, `UnheardCue.KnownIssue` |
+| 1 | The node played from its journal, and was adopted afterwards. A cue that it had started on then stood, as one that had cut before the cancel or lock. | If the grant is of a later epoch, the node takes only its position and settings from the journal, and offers the timelines as its holdings. It starts on the push that follows its adoption, as any node does. | Nothing. Before a recovery no push will come, so the grant lists the locked outputs, and the node starts on none of their cues that had not aired. | `LostCuesThatAreDue` |
+| 2 | A missing cut was taken as proof, whatever the state of the file. | Any byte but zero after the last sound entry makes the file *stale*. It then has no position and no timelines. Its cuts and outages still count, since they are facts. A file in a folder that cannot be written is stale too. | An old copy with no damage, which [needs a witness](#a-witness-for-a-dead-source). | `UnheardCue` |
 | 4 | A failed write left the file as it was. | The node marks it stale, by overwriting its last zero, which needs no room. Failing that, it removes the file. Removing it at once would lose cuts that 0.8.0 kept. | Its routes then go back with the replicas, as with no journal. | `JournalFileOnDisk` |
 | 3 | No disk has the cut. | The known issue now says so. | All. | `DeadNode.KnownIssue` |
-| 5 | Outages are told before the node knows the registry's lineage. | None. The replicas should ignore them while `journaled` is of another lineage, and the node should drop them as it enters an era of another. | All. | `NodesJournal.KnownIssue` |
-
-**An old copy cannot be told from a death.** A node that died before its cue leaves the same bytes as one that aired it and then had its disk set back. `DeadNode.ItsCueFailsTooIfTheReplicasStartWithIt` wants the first to fail,
-and `UnheardCue.KnownIssue` wants the second to stand, with no replica to witness either. So there a stale journal is still worse than none. It needs another witness, such as the source's node saying that it sent nothing on that frame.
-Dropping the trial would end it too, and bring back [black for a cue whose source is absent](bugs/restarted-node-airs-an-absent-source.md), which takes only a crash.
+| 5 | Outages are told before the node knows the registry's lineage. | The replicas ignore them while `journaled` is of another lineage, and the node drops them as it enters an era of another. | A stale journal states no lineage. | `NodesJournal.ThatOfAnotherPlant` |
 
 **The price of staleness.** An entry that a power cut has torn looks like damage. That start then has no timelines from the journal, and tries no cue, as in 0.8.0.
 
 On real processes, once each, 1 held, and 2 held with a full disk, a read-only one and a bad byte. The script for 4 stopped at its recovery, which was refused since no node was estranged.
+
+## A witness for a dead source
+
+A node that died before its cue leaves the same bytes as one that aired it and then had its disk set back. The first cue should fail if its source is absent, and the second must stand.
+
+| Option | Against |
+|---|---|
+| trust the journal | An old copy put the earlier source on air for good, and recorded an aired cue as `failed`. |
+| drop the trial | It brings back [black for a cue whose source is absent](bugs/restarted-node-airs-an-absent-source.md), which takes only a crash. |
+| take the silence of the source's node as proof | One that is cut off from the replicas sends on. `ButNotOneThatMayHaveAired` is that case. |
+| **ask how long the source has been absent** | With no witness the cue stands, and is black until its source comes. |
+
+A starting node lists the flows that it awaits. The grant says for how long each has been absent without a break, by its own node's word, or since that node's neighbours have all lost it.
+A cue fails only if that reaches back to its frame. There is no such word of another region's source, or of one whose node has restarted since, such as the output's own.
+
+The same word lets a fallback play at once. A node that restarted on a dead source was black for 1.3 s, and in simulation is now so for five frames at most.
+Falling back on three lost frames alone would have put a slate on every output whose source is slow to start, and kept it there for 2 s.
+
+## What the seeded search found
+
+Of 12,000 seeds, 30 charged the log, the history or a fallback.
+
+| Seeds | Charge | Cause | Change |
+|---|---|---|---|
+| 26 | `unlogged_outage` | Skipped frames took the route of the frame after them. That has none if its fallback is black, and the log drops losses with no route. | They take the crosspoint's route then. |
+| 1 | `unlogged_outage` | Every replica lost power in the plant's first second, after a write that had no account of a node. They were soon back, and vouched for that time. The node had died meanwhile, with no account to end. | A watch is resumed only if the file has an account of every node, or was closed cleanly. |
+| 2 | `no_fallback` | The judge missed a restart of 10 ms, which was over before the first skipped frame was due. | It looks from the last frame's writing. |
+| 1 | `false_history` | The judge took a take's latest frame for its cut, though it had cut sooner on an unheard pick, and so expected the wrong undo. | It uses the frame of the cut. |

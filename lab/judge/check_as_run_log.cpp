@@ -78,14 +78,15 @@ class Audit {
     const FrameSpan& run = runs.front();
     if (line.result == "fallback") return line.to != covering(run);
     if (line.result == "marked") return run.marked_levels == 0 || !covering(run).empty();
-    if (line.result == "clear") return run.marked_levels != 0;
+    if (line.result == "clear" && run.marked_levels != 0) return true;
     // A node that heard late of a change of link offset cut at the time that the old one gave.
     const Grid& grid = tape_.grid();
     if (line.result == "cut" && grid.has_changes() && abs(line.time - grid.due(line.frame)) >= grid.period())
       return true;
     const auto level =
         std::ranges::find_if(destination_.levels, [&](const auto& each) { return each.name == line.level; });
-    return plays(line) && level != destination_.levels.end() &&
+    const bool names_source = plays(line) || (line.result == "clear" && !destination_.twin);
+    return names_source && level != destination_.levels.end() &&
            source(tape_.route(run)[level - destination_.levels.begin()]) != line.to;
   }
 

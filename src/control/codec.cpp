@@ -65,6 +65,7 @@ void encode(const RouteResult& route, pb::Note& note) {
   encode_levels(route.cancelled, *note.mutable_cancelled());
   if (has_aired(route.state)) note.set_aired_after(route.aired_from - route.frame);
   note.set_aired_at(epoch_ns(route.aired_at));
+  if (!route.ended_fallback.empty()) note.set_ended_fallback(route.ended_fallback);
 }
 
 void decode(const pb::Note& note, RouteResult& route) {
@@ -78,6 +79,7 @@ void decode(const pb::Note& note, RouteResult& route) {
   route.cancelled = decode_levels(note.cancelled());
   if (has_aired(route.state)) route.aired_from = route.frame + decode_frame(note.aired_after()).value;
   route.aired_at = decode_time(note.aired_at());
+  route.ended_fallback = note.ended_fallback();
 }
 
 }  // namespace

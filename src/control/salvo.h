@@ -161,6 +161,7 @@ struct RouteResult {
   std::vector<LevelChange> cancelled;  // levels that were taken out of it, which it has from then on
   FrameNumber aired_from;              // if any level aired
   PlantTime aired_at;  // when that frame was due, if its destination's rate or link offset has changed since
+  std::string ended_fallback;  // that was on air until then, in place of each level's `from`
 };
 
 // A take that a route of a lock found waiting.

@@ -134,8 +134,15 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
     line.marked_level = level;
   }
   const bool late = frame.due < late_before_;
+  std::string_view ended_fallback;
   if (line.has_changeover) [[unlikely]] {
-    changeovers_.at(frame.destination).played(frame);
+    Changeover& changeover = changeovers_.at(frame.destination);
+    if (const std::size_t was = changeover.standin().rank; was != 0 && frame.fallback == 0)
+      ended_fallback = fallback_name(*plant_, plant_->destinations[frame.destination].fallbacks[was - 1]);
+    changeover.played(frame);
+  }
+  if (before != Mark::none || !ended_fallback.empty()) [[unlikely]] {
+    if (line.mark == Mark::none && frame.fallback == 0) blemishes_.note_clear(frame);
   }
   if (late || line.mark != Mark::none || frame.frame != line.last_frame + 1 || frame.fallback != 0)
       [[unlikely]] {
@@ -144,7 +151,7 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
   line.last_frame = frame.frame;
   if (frame.frame >= line.attention) [[unlikely]] {
     const std::uint64_t fired = takes_.fired;
-    crosspoints_[slot].played(frame.frame);
+    crosspoints_[slot].played(frame.frame, ended_fallback);
     if (takes_.fired != fired) contacts_.report_cut_by(rested_at_);
     refresh_later(slot);  // later, since playout may still be using what this would release
   }
@@ -256,6 +263,7 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
       contacts_.is_of_one_date(now, grant, clock_.plant_time(now)))
     dated_ = clock_.founded();
   blemishes_.on_grant(from, grant);
+  if (!grant.absent_for().empty() && clock_.locked()) note_absences(clock_.plant_time(now), grant);
   if (const pb::JournalEntry& recalled = journal_.recalled();
       grant.lacks_journaled() && recalled.has_position()) {
     if (grant.epoch() > recalled.position().era().epoch()) {
@@ -267,7 +275,7 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
       for (const pb::Setting& setting : recalled.settings()) keep(setting, setting.term());
       hurry_report({});
     } else {
-      resume_from_journal(now);
+      resume_from_journal(now, grant);
     }
   }
   if (grant.lease()) nothing_stored_ = grant.nothing_stored();
@@ -286,6 +294,16 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   lent_together_ = std::move(together);
   others_groups_ = std::move(groups);
   if (watcher_ != nullptr) watcher_->on_loans();
+}
+
+void Agent::note_absences(PlantTime now, const pb::Grant& grant) {
+  for (const auto& [flow, nanos] : grant.absent_for()) {
+    const Nanos time = std::clamp<Nanos>(Nanos{nanos}, 0s, 24h * 365);
+    for (Crosspoint& crosspoint : crosspoints_) crosspoint.note_absence(flow, now - time);
+    for (auto& [id, changeover] : changeovers_) {
+      if (const Route* route = active(id)) changeover.note_absence(*route, flow, time);
+    }
+  }
 }
 
 void Agent::hold_picks(PlantTime now) {
@@ -312,6 +330,8 @@ void Agent::refresh(std::size_t slot) {
   Crosspoint& crosspoint = crosspoints_[slot];
   Line& line = lines_[slot];
   crosspoint.adjust_holds();
+  // So that it soon learns whether its first route is dead.
+  if (line.has_changeover && line.route == nullptr && crosspoint.active() != nullptr) hurry_report({});
   line.route = crosspoint.active();
   if (line.has_changeover && line.route != nullptr) changeovers_.at(crosspoint.id()).join();
   line.attention = crosspoint.attention();

@@ -146,6 +146,7 @@ class Agent final : public Switcher {
   bool is_mine(DestinationId destination) const;
   bool is_sound(DestinationId destination, const Flows& flows) const;
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
+  void note_absences(PlantTime now, const pb::Grant& grant);
   void on_hint(PlantTime now, ProcessId from, const pb::Hint& hint);
   void hold_picks(PlantTime now);
   void refresh(std::size_t slot);
@@ -170,7 +171,7 @@ class Agent final : public Switcher {
 
   // In agent_journal.cpp.
   bool fill_journal(Journal::Changes& changes, pb::JournalEntry& entry);
-  void resume_from_journal(LocalTime now);
+  void resume_from_journal(LocalTime now, const pb::Grant& grant);
 
   // In agent_report.cpp.
   LocalTime send_reports(LocalTime now);
@@ -192,6 +193,7 @@ class Agent final : public Switcher {
   Activations activations_;
   std::vector<pb::GatewayReport> gateways_;
   SteadyTime gateways_read_;
+  std::unordered_map<FlowId, SteadyTime> absent_since_;  // of its own flows
 
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
   Blemishes blemishes_{*plant_, contacts_.clock().run()};

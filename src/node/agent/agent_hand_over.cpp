@@ -17,6 +17,7 @@ void Crosspoint::write_hand_over(pb::OutputHandOver& out) const {
     to.set_missed_at(run.missed_at.value);
     append_flows(*to.mutable_from(), run.from);
     append_flows(*to.mutable_to(), run.to);
+    to.set_ended_fallback(run.ended_fallback);
     to.set_frame(run.frame.value);
     to.set_due(epoch_ns(run.due));
     if (run.held_frame) to.set_held_frame(run.held_frame->value);
@@ -47,6 +48,7 @@ void Crosspoint::inherit(const pb::OutputHandOver& old) {
     run.missed_at = {from.missed_at()};
     run.from = decode_flows(from.from());
     run.to = decode_flows(from.to());
+    run.ended_fallback = from.ended_fallback();
     run.frame = {from.frame()};
     run.due = decode_time(from.due());
     if (from.has_held_frame()) run.held_frame = FrameNumber{from.held_frame()};

@@ -35,20 +35,24 @@ bool Agent::fill_journal(Journal::Changes& changes, pb::JournalEntry& entry) {
 }
 
 // It is then as it was before it stopped, so the registry finds it estranged, and copies what it holds.
-void Agent::resume_from_journal(LocalTime now) {
+void Agent::resume_from_journal(LocalTime now, const pb::Grant& grant) {
   const pb::JournalEntry& recalled = journal_.recalled();
   if (!dated_ || !clock_.locked()) return;
   pb::Push push;
   *push.mutable_era() = recalled.position().era();
   push.set_revision(recalled.position().revision());
   push.set_sitting(recalled.position().sitting());
-  for (const pb::Timeline& each : recalled.timelines()) {
+  for (pb::Timeline each : recalled.timelines()) {
     const DestinationId id = each.destination();
     const auto is_sound_take = [&](const pb::Take& take) { return is_sound(id, decode_flows(take.flows())); };
     // An edition may have removed it or its source since.
     if (!is_mine(id) || plant_->destinations[id].removed || !is_sound(id, decode_flows(each.base())) ||
         !std::ranges::all_of(each.takes(), is_sound_take))
       continue;
+    // It has been locked since, by a registry that knew of no take to stop.
+    if (!each.has_lock() && std::ranges::count(grant.locked(), id) != 0) {
+      for (pb::Take& take : *each.mutable_takes()) take.set_closing(true);
+    }
     push.add_timelines(each.SerializeAsString());
     push.set_term(std::max(push.term(), each.term()));
   }

@@ -163,6 +163,10 @@ bool Agent::enter_era(const pb::Push& push) {
 
 void Agent::begin_era(Era era) {
   era_ = era;
+  // That journal is another plant's, or of another life of this one. The replicas have ignored it so far.
+  if (const pb::JournalEntry& recalled = journal_.recalled();
+      recalled.has_position() && recalled.position().era().lineage() != era.lineage)
+    blemishes_.forget_recalled();
   journal_.note_era();
   revision_ = sitting_ = 0;
   set_aside_.clear();

@@ -131,6 +131,8 @@ pb::Report Agent::survey(LocalTime now) {
   PlantTime told = time;
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
     crosspoints_[slot].report(report);
+    if (const Line& line = lines_[slot]; line.has_changeover && line.route != nullptr)
+      changeovers_.at(crosspoints_[slot].id()).list_awaited(*line.route, report);
     if (const Line& line = lines_[slot]; line.mark != Mark::no_routes_yet) {
       // After a stall, it cannot tell what was skipped until it writes the next frame.
       told = std::min(told, due_at(plant_->destinations[crosspoints_[slot].id()], line.last_frame + 1));
@@ -156,8 +158,17 @@ pb::Report Agent::survey(LocalTime now) {
   for (pb::TakeReport& take : *report.mutable_takes()) {
     if (take.has_miss()) arrivals_.explain(time, take);
   }
+  auto& awaited = *report.mutable_awaited_flows();
+  std::ranges::sort(awaited);
+  awaited.erase(std::unique(awaited.begin(), awaited.end()), awaited.end());
   for (FlowId flow : plant_->processes[self_].flows) {
-    if (!media_.capturing(flow)) report.add_absent_flows(flow);
+    if (media_.capturing(flow)) {
+      absent_since_.erase(flow);
+    } else {
+      const SteadyTime since = absent_since_.try_emplace(flow, contacts_.clock().now()).first->second;
+      report.add_absent_flows(flow);
+      report.add_absent_for((contacts_.clock().now() - since) / timing::kReportPeriod);
+    }
     if (const std::int64_t trouble = media_.input_trouble(flow).packed(); trouble != 0)
       (*report.mutable_input_troubles())[flow] = trouble;
     if (media_.input_unprotected(flow)) report.add_unprotected_flows(flow);
@@ -176,11 +187,11 @@ void Agent::note_losses(const Line& line, const OutputFrame& frame, bool late) {
     for (const FlowId flow : *line.route) levels.push_back({whole_flow(flow), line.mark});
     routed.levels = {levels.data(), levels.size()};
   }
-  if (skipped) blemishes_.note_skipped(routed, line.last_frame + 1);
+  if (skipped) blemishes_.note_skipped(routed, line.route, line.last_frame + 1);
   if (frame.fallback != 0 && line.mark == Mark::none) {
     blemishes_.note_covered(frame, *line.route, changeovers_.at(frame.destination).standin());
   } else if (line.mark != Mark::none) {
-    blemishes_.note(routed, line.mark, line.marked_level);
+    blemishes_.note(routed, line.route, line.mark, line.marked_level);
   }
   if (!line.has_played) return;
   reported_[slots_[frame.destination]].frames_lost +=

@@ -28,6 +28,13 @@ Flows route_of(const OutputFrame& frame) {
   return route;
 }
 
+// The log leaves out losses that are of no source. But a frame may be of none only since its fallback is
+// black, or since it is the one that disconnects.
+Flows lost_route(const OutputFrame& frame, const Route* route) {
+  Flows own = route_of(frame);
+  return route == nullptr || std::ranges::any_of(own, is_flow) ? own : Flows(route->begin(), route->end());
+}
+
 pb::Blemish one_frame(const Plant& plant, DestinationId destination, const Flows& route, FrameNumber frame) {
   pb::Blemish one;
   one.set_destination(destination);
@@ -53,8 +60,9 @@ bool Blemishes::has_no_time() const {
   return strain_ >= Strain::saturated && !SABOTAGED("losses-told-at-once");
 }
 
-void Blemishes::note(const OutputFrame& frame, Mark mark, std::uint8_t level) {
-  add(frame.destination, route_of(frame), frame.frame, frame.frame, mark, level, fallback_of(frame));
+void Blemishes::note(const OutputFrame& frame, const Route* route, Mark mark, std::uint8_t level) {
+  add(frame.destination, lost_route(frame, frame.fallback != 0 ? route : nullptr), frame.frame, frame.frame,
+      mark, level, fallback_of(frame));
 }
 
 // The route has lost these frames too, though the output has not.
@@ -68,8 +76,17 @@ std::string_view Blemishes::fallback_of(const OutputFrame& frame) const {
   return fallback_name(*plant_, plant_->destinations[frame.destination].fallbacks[frame.fallback - 1]);
 }
 
-void Blemishes::note_skipped(const OutputFrame& next, FrameNumber first) {
-  add(next.destination, route_of(next), first, next.frame - 1, Mark::none, 0);
+void Blemishes::note_skipped(const OutputFrame& next, const Route* route, FrameNumber first) {
+  add(next.destination, lost_route(next, route), first, next.frame - 1, Mark::none, 0);
+}
+
+void Blemishes::note_clear(const OutputFrame& frame) {
+  const auto found = records_.find(frame.destination);
+  if (found == records_.end()) return;
+  LostRun& run = found->second.run;
+  if (run.frames == 0 || run.mark == Mark::none || run.last + 1 != frame.frame) return;
+  if (const Flows route = route_of(frame); route[run.level] != run.route[run.level])
+    run.next_source = source_names(*plant_, frame.destination, route)[run.level];
 }
 
 void Blemishes::note_start(const OutputFrame& frame) {
@@ -118,6 +135,7 @@ void Blemishes::add(DestinationId destination, const Flows& route, FrameNumber f
                .fallback = std::string(fallback),
                .covered = covered};
     grown.last = last;
+    grown.next_source.reset();
     grown.end_offset = spec.times().offset_of(last + 1);
     grown.frames += last - first + 1;
   };
@@ -195,6 +213,7 @@ pb::Blemish Blemishes::encoded(DestinationId destination, LostRun run) const {
   out.set_source(std::move(run.source));
   out.set_fallback(std::move(run.fallback));
   out.set_covered(run.covered);
+  if (run.next_source) out.set_next_source(*std::move(run.next_source));
   return out;
 }
 
@@ -209,7 +228,8 @@ Blemishes::LostRun Blemishes::decoded(const pb::Blemish& run) {
           .route = decode_flows(run.active()),
           .source = run.source(),
           .fallback = run.fallback(),
-          .covered = run.covered()};
+          .covered = run.covered(),
+          .next_source = run.has_next_source() ? std::optional(run.next_source()) : std::nullopt};
 }
 
 void Blemishes::survey(PlantTime now, std::uint64_t number,

@@ -27,13 +27,16 @@ class Blemishes {
   Blemishes(const Plant& plant, std::uint64_t id) : plant_(&plant), journal_(id) {}
 
   void recall(const pb::Blemish& run) { journal_.add(run, Age::recalled); }  // of the node's last run
+  void forget_recalled() { journal_.forget_recalled(); }
 
   void take_edition(const Plant& plant);
   void set_strain(Strain strain) { strain_ = strain; }
 
-  void note(const OutputFrame& frame, Mark mark, std::uint8_t level);
+  // `route` is the crosspoint's before this frame, if it had one.
+  void note(const OutputFrame& frame, const Route* route, Mark mark, std::uint8_t level);
   void note_covered(const OutputFrame& frame, const Route& route, const Standin& standin);
-  void note_skipped(const OutputFrame& next, FrameNumber first);
+  void note_skipped(const OutputFrame& next, const Route* route, FrameNumber first);
+  void note_clear(const OutputFrame& frame);  // the first whole one after a marked one or a fallback
   void note_start(const OutputFrame& frame);
 
   // Before it takes the edition that removes this output, whose `last` frame was of that route.
@@ -70,6 +73,7 @@ class Blemishes {
     std::string source;  // named only when an edition comes, which may remove it
     std::string fallback;
     bool covered = false;
+    std::optional<std::string> next_source;
   };
 
   // One output's, while it has runs that are not in the journal.

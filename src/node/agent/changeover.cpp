@@ -129,6 +129,7 @@ RouteChoice Changeover::choose(const Crosspoint& crosspoint, RouteChoice routed,
   }
   for (std::size_t rank = on + 1; rank <= fallbacks_.size(); ++rank) {
     if (look(rank)) return take(rank);
+    if (frame < judged_from_ && !dead_[rank]) break;
   }
   if (look(on)) return take(on);
   for (Rank rank = 0; rank < on; ++rank) {
@@ -185,7 +186,7 @@ void Changeover::played(const OutputFrame& frame) {
   }
   const FrameNumber start_over = frame.frame + frames_in(link_offset_ + kTimeToStart);
   judged_from_ = std::min(judged_from_.value_or(start_over), lost ? start_over : frame.frame);
-  if (frame.frame < *judged_from_) return;
+  if (frame.frame < *judged_from_ && !dead_[0]) return;
   // What the last source did says nothing of the one that was taken.
   if (cuts_ && !lost) {
     health_[0] = {};
@@ -199,6 +200,25 @@ void Changeover::played(const OutputFrame& frame) {
   }
   standin_.returning = frame.fallback != 0 && health_[0].well_since;
   frames_played_ += frame.fallback != 0 ? 1 : 0;
+}
+
+void Changeover::list_awaited(const Route& route, pb::Report& report) const {
+  if (judged_from_ && media_.next_frame(id_) > *judged_from_) return;
+  for (std::size_t rank = 0; rank <= fallbacks_.size(); ++rank) {
+    for (const FlowId flow : rank == 0 ? route : fallbacks_[rank - 1]) {
+      if (is_flow(flow)) report.add_awaited_flows(whole_flow(flow));
+    }
+  }
+}
+
+// One that has been absent only briefly may be starting too.
+void Changeover::note_absence(const Route& route, FlowId flow, Nanos time) {
+  for (std::size_t rank = 0; time >= kTimeToStart && rank <= fallbacks_.size(); ++rank) {
+    const Route& flows = rank == 0 ? route : fallbacks_[rank - 1];
+    for (std::uint32_t levels = watched(flows); levels != 0; levels &= levels - 1) {
+      if (whole_flow(flows[std::countr_zero(levels)]) == flow) dead_.set(rank);
+    }
+  }
 }
 
 void Changeover::write_hand_over(pb::OutputHandOver& out) const {

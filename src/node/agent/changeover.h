@@ -22,6 +22,10 @@ class Changeover {
   RouteChoice choose(const Crosspoint& crosspoint, RouteChoice routed, FrameNumber frame, bool last_chance);
   void played(const OutputFrame& frame);
 
+  // While the node starts, it gives each source time to come unless the registry knows that to be dead.
+  void list_awaited(const Route& route, pb::Report& report) const;
+  void note_absence(const Route& route, FlowId flow, Nanos time);
+
   const Standin& standin() const { return standin_; }  // as of the last frame
   std::uint64_t times_taken() const { return times_taken_; }
   std::uint64_t frames_played() const { return frames_played_; }
@@ -61,6 +65,7 @@ class Changeover {
   std::array<Health, kMaxFallbacks + 1> health_{};
   bool cuts_ = false;                       // a take does, on the frame being chosen
   std::optional<FrameNumber> judged_from_;  // a route takes a moment to come when the node starts
+  std::bitset<kMaxFallbacks + 1> dead_;     // by rank: those that are not given that moment
   std::optional<FrameNumber> returned_;
   std::uint32_t relapses_ = 0;
   std::uint64_t times_taken_ = 0;

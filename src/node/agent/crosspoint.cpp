@@ -410,10 +410,11 @@ Nanos Crosspoint::starved(std::size_t take) const {
   return since && until > *since ? due_at(spec_, until) - due_at(spec_, *since) : 0ns;
 }
 
-void Crosspoint::played(FrameNumber frame) {
+void Crosspoint::played(FrameNumber frame, std::string_view ended_fallback) {
   look_ahead(frame);
   if (frame == cut_frame_) note_cut(frame);
   for (TakeProgress& run : runs_) {
+    if (run.state == TakeState::cut && run.frame == frame) run.ended_fallback = ended_fallback;
     if (run.state == TakeState::resumed) run.frame = std::min(run.frame, frame);
   }
   for (std::size_t i = 0; i < runs_.size(); ++i) {

@@ -38,7 +38,8 @@ class Crosspoint {
   RouteChoice choose(FrameNumber frame, bool last_chance);
   bool awaits_take(FrameNumber frame);
   bool lacks_media(FrameNumber frame);
-  void played(FrameNumber frame);
+  void played(FrameNumber frame, std::string_view ended_fallback = {});
+  void note_absence(FlowId flow, PlantTime since);  // in crosspoint_trial.cpp
   void note_unmarked(std::size_t level) { unmarked_.set(level); }
 
   // Holds what is played, about to be played or hinted, and releases the rest.
@@ -103,6 +104,7 @@ class Crosspoint {
     bool heard_too_late = false;  // that frame had been written
     bool displaced = false;       // by a take that has since been withdrawn
     bool on_trial = false;        // it came due while the node was down, and its media has yet to come
+    bool is_disproved = false;    // on trial: a source of it is known to have been absent since its frame
     FrameNumber missed_at;        // the next frame, when it missed
 
     // Once it has aired. Both have kKeepFlow on the levels that it did not set, or that a later take had.
@@ -110,6 +112,7 @@ class Crosspoint {
     Flows to;
     FrameNumber frame;
     PlantTime due;  // if it cut: a change of link offset that comes late gives that frame another time
+    std::string ended_fallback;             // that was on air in place of `from`
     std::optional<FrameNumber> held_frame;  // as in a TakeReport
 
     void become(TakeState next) { advance(Holder::node, state, next); }

@@ -29,7 +29,7 @@ void Crosspoint::report(pb::Report& report) const {
     const bool plain = run.state == TakeState::cut && run.frame == take.frame &&
                        run.due == due_at(spec_, run.frame) && !take.yields &&
                        (!take.early || take.is_open()) && take.frame < media_.next_frame(id_) &&
-                       as_foretold(take, before, run.from, run.to);
+                       run.ended_fallback.empty() && as_foretold(take, before, run.from, run.to);
     // The log folds a take that yields only if it changes nothing, whatever it did here.
     // Nor does it know yet where an open one belongs.
     const bool foretells = has_aired(run.state) && !take.yields && !take.is_open();
@@ -43,6 +43,9 @@ void Crosspoint::report(pb::Report& report) const {
     const bool undecided = run.state == TakeState::accepted ||
                            (run.state == TakeState::resumed && (run.frame == kNever || run.on_trial));
     if (undecided) leave_open(take.frame);
+    for (const FlowId flow : take.flows) {
+      if (run.on_trial && is_flow(flow)) report.add_awaited_flows(whole_flow(flow));
+    }
     const PlantTime due = due_at(spec_, take.place);
     const bool is_due_again =
         has_fired(i) && due > due_at(spec_, media_.next_frame(id_)) + timing::kLeastJump;
@@ -101,6 +104,7 @@ pb::TakeReport& Crosspoint::add_report(SalvoKey key, const TakeProgress& run, pb
   if (!has_aired(run.state)) return reported;
   append_flows(*reported.mutable_from(), run.from);
   append_flows(*reported.mutable_to(), run.to);
+  if (!run.ended_fallback.empty()) reported.set_ended_fallback(run.ended_fallback);
   reported.set_frame(run.frame.value);
   reported.set_due(epoch_ns(run.due));
   if (run.held_frame) reported.set_held_frame(run.held_frame->value);

@@ -37,6 +37,12 @@ void OutageJournal::clear() {
   entries_.clear();
 }
 
+void OutageJournal::forget_recalled() {
+  for (; !entries_.empty() && age_at(0) == Age::recalled; ++first_) entries_.pop_front();
+  told_ = std::max(told_, first_);
+  stored_ = std::max(stored_, first_);
+}
+
 pb::Blemish OutageJournal::at(std::size_t place) const {
   pb::Blemish run;
   run.ParseFromString(entries_[place].run);

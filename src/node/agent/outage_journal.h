@@ -22,6 +22,7 @@ class OutageJournal {
   void add(const pb::Blemish& run, Age age);
   void note_removed(DestinationId destination, const pb::Blemish::Removed& removed);
   void clear();
+  void forget_recalled();
 
   void on_grant(ProcessId replica, const pb::JournalPlace& place);
 

@@ -97,6 +97,8 @@ Item& Outages::add(Item::Kind kind, const std::string& node, const Destination& 
 void Outages::on_report(ProcessId from, const pb::Report& report) {
   const std::string& node = plant_.processes[from].name;
   note_unplayed(node, report);
+  // A replica with no log yet cannot tell whose journal that is, so it waits to be told again.
+  if (!report.recalled().empty() && report.has_journaled() && state_.lineage() == 0) return;
   if (is_dated(report)) note_account(from, report);
   note_outputs(from, node, report);
   if (!report.has_page()) return;
@@ -128,7 +130,10 @@ void Outages::on_farewell(ProcessId from, const pb::Farewell& farewell) {
 }
 
 void Outages::note_outputs(ProcessId from, const std::string& node, const pb::Report& report) {
+  const bool is_of_another_life =
+      report.has_journaled() && report.journaled().era().lineage() != state_.lineage();
   for (const auto* list : {&report.starts(), &report.blemishes(), &report.stops(), &report.recalled()}) {
+    if (list == &report.recalled() && is_of_another_life) continue;
     for (const pb::Blemish& told : *list) {
       const auto output = output_of(plant_, from, told);
       if (!output) continue;
@@ -312,6 +317,7 @@ void Outages::note_run(const std::string& node, const Destination& output, const
       add_line(item, output.levels[run.marked_level()], run.source());
       if (kind == Item::FALLBACK) item.mutable_lines(0)->set_to(run.fallback());
       if (kind == Item::CLEAR && run.covered()) item.mutable_lines(0)->set_from(run.fallback());
+      if (kind == Item::CLEAR && run.has_next_source()) item.mutable_lines(0)->set_to(run.next_source());
     }
   };
   std::string reason(skipped ? "its node stalled, and wrote no frames" : describe(mark));
@@ -370,6 +376,12 @@ void Outages::poll(PlantTime now, PlantTime watching_from) {
   }
   for (const auto& [node, stretch] : ended) note_silence(node, stretch);
   std::erase_if(moved_, [&](const Moved& each) { return evidence_.clock().now() - each.at > kToldWithin; });
+}
+
+bool Outages::has_every_node(const Accounts& accounts) const {
+  return std::ranges::all_of(plant_.processes, [&](const Process& node) {
+    return node.destinations.empty() || accounts.contains(node.name);
+  });
 }
 
 Accounts Outages::expected_accounts() const {

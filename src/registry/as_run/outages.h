@@ -43,6 +43,7 @@ class Outages {
   // All that this replica has, written or not.
   void set_accounts(Accounts accounts) { accounts_ = std::move(accounts); }
   const Accounts& accounts() const { return accounts_; }
+  bool has_every_node(const Accounts& accounts) const;  // that has outputs
   Accounts expected_accounts() const;  // and all that is to come from the nodes that it hears
 
  private:

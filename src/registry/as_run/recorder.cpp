@@ -183,7 +183,7 @@ void Recorder::resume_watch() {
   const Span before = *std::exchange(unsettled_, std::nullopt);
   const PlantTime from{Nanos{before.lower()}};
   const Nanos away = watch_->from - PlantTime{Nanos{before.upper()}};
-  watch_->resumed = away >= 0ns && away <= kHarmlessAbsence && history_from_ <= from;
+  watch_->resumed = may_resume_ && away >= 0ns && away <= kHarmlessAbsence && history_from_ <= from;
   if (watch_->resumed) watch_->vouched = from;
   doubt_absence(away);
   if (was_stopped_ && away > kHarmlessAbsence && history_from_ <= from)
@@ -289,6 +289,8 @@ void Recorder::load() {
                 writes_ = ledger->writes();
                 if (!dropped_) unsettled_ = decode_span(ledger->unsettled());
                 was_stopped_ = ledger->stopped() != 0 && ledger->stopped() == ledger->unsettled().until();
+                // A node may have begun to play since that write, and have died with no account to end.
+                may_resume_ = was_stopped_ || outages_.has_every_node(decode_accounts(ledger->accounts()));
                 // A file that noted no stop may be an old copy, from a replica that served on.
                 filler_.set_watched_until(was_stopped_ ? ledger->stopped() : 0);
                 reopen(*ledger);

@@ -107,7 +107,8 @@ class Recorder {
   std::optional<Watch> watch_;
   std::optional<Span> unsettled_;  // when this replica last stopped, until it has been looked at
   bool was_stopped_ = false;       // and did not die
-  std::optional<Span> rest_;       // as that absence may prove to be
+  bool may_resume_ = false;
+  std::optional<Span> rest_;  // as that absence may prove to be
   std::optional<SteadyTime> last_watched_;
   PlantTime applied_;       // when it was last informed and up to date
   PlantTime history_from_;  // no snapshot has lacked a salvo that is later than this

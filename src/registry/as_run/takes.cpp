@@ -75,7 +75,8 @@ void TakeNames::name(const SalvoResult& salvo, const RouteResult& route, const L
   const bool is_present = shape != nullptr && std::cmp_less(change.level, shape->levels_size());
   line.set_level(is_present ? shape->levels(static_cast<int>(change.level)).name()
                             : std::string(former_name(salvo, change.level)));
-  line.set_from(played(salvo, change.from, line.level()));
+  const bool was_covered = change.aired && !route.ended_fallback.empty();
+  line.set_from(was_covered ? route.ended_fallback : played(salvo, change.from, line.level()));
   line.set_to(played(salvo, change.to, line.level()));
 }
 

@@ -26,6 +26,9 @@ pb::Blemish common_part(const pb::Blemish& first, const pb::Blemish& second) {
   part.set_last_frame(ends.last_frame());
   part.set_end_offset(ends.end_offset());
   part.set_cleared(ends.cleared());
+  part.clear_next_source();
+  if (ends.has_next_source() && ends.marked_level() == part.marked_level())
+    part.set_next_source(ends.next_source());
   part.set_frames(
       std::min<std::int64_t>({first.frames(), second.frames(), part.last_frame() - part.first_frame() + 1}));
   return part;

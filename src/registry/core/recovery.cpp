@@ -83,7 +83,10 @@ Salvage salvage(Context& context, const Restored* restored) {
   }
   for (const ProcessId id : present(context.plant.processes)) {
     const Process& process = context.plant.processes[id];
-    if (process.role == Role::node) state.await_adoption(process.name, end);
+    // Every disk may have gone back, which is a reason to recover. Only the nodes can show that none has.
+    pb::Unadopted::Log own = end;
+    own.set_whole(end.whole() && (restored != nullptr || context.evidence.of(id).era == context.era()));
+    if (process.role == Role::node) state.await_adoption(process.name, own);
     // The log may have missed the end of a drain, and that router may now be the only way.
     const auto carries = [&](const Port& port) { return context.transit.paths().carries_media(port.link); };
     if (!end.whole() && process.role == Role::router && state.drains()->names.contains(process.name) &&

@@ -156,6 +156,7 @@ LocalTime Replica::poll() {
   publisher_.poll();
   const SteadyTime next_look = leader_.poll();
   numbering_.poll();
+  absences_.poll();
   sweeper_.poll(context, leader_.active(), tracker);
   lamps.poll(leader_);
   hand_over_if_unfit();

@@ -14,6 +14,7 @@
 #include "registry/core/reconciler.h"
 #include "registry/core/request_tracker.h"
 #include "registry/core/shared_lamps.h"
+#include "registry/evidence/absences.h"
 #include "registry/evidence/chronicle.h"
 #include "registry/evidence/phase_book.h"
 #include "registry/evidence/status.h"
@@ -132,6 +133,7 @@ class Replica final : public log::Application {
   PanelNumbering numbering_{context, leader_};
   CueSweeper sweeper_;
   Loans loans_;
+  Absences absences_{own_plant, context.evidence, paths_};
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_log_poll_;
   SteadyTime next_hand_over_;

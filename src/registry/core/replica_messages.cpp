@@ -142,6 +142,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
     if (in_service_) context.reservations.on_report(report);
     recorder->outages().on_report(from, report);
     phases.hear(from, report);
+    absences_.hear(from, report);
     if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
   } else {
     ++context.counts.stale_reports;
@@ -166,10 +167,16 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
   if (has_quorum && context.annex != nullptr) context.annex->tell_groups(from, *answer.mutable_grant());
   answer.mutable_grant()->set_nothing_stored(has_quorum && publisher_.has_nothing_for(from));
+  absences_.answer(report, *answer.mutable_grant());
   recorder->outages().acknowledge(from, *answer.mutable_grant());
   const Journaled journaled = judge_journal(context, from, report);
   answer.mutable_grant()->set_lacks_journaled(has_quorum && journaled == Journaled::lost);
-  if (journaled == Journaled::lost) answer.mutable_grant()->set_epoch(context.log->epoch());
+  if (has_quorum && journaled == Journaled::lost) {
+    answer.mutable_grant()->set_epoch(context.log->epoch());
+    for (const DestinationId id : context.plant.processes[from].destinations) {
+      if (context.state.timeline(id).lock) answer.mutable_grant()->add_locked(id);
+    }
+  }
   if (journaled == Journaled::ahead) leader_.hear_of_sitting(report.journaled().sitting());
   context.channel.send(from, answer);
   if (has_quorum && leader_.active()) revoke_again(context, from, report, tracker);

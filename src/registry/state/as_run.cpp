@@ -16,6 +16,7 @@ void note_airing(RouteResult& route, const pb::TakeReport& report) {
                     : "it cut on the last frame that its entry allowed, for want of the pick");
   }
   if (report.due() != 0) route.aired_at = decode_time(report.due());
+  route.ended_fallback = report.ended_fallback();
   for (int level = 0; level < report.to_size(); ++level) {
     const FlowId to = decode_flow(report.to(level));
     if (to == kKeepFlow) continue;

@@ -26,7 +26,7 @@ TEST(Blemishes, ARunNamesOnlyTheSourceOfItsMarkedLevel) {
   const FrameNumber frame{1'000'000};
   const PlantTime due = due_at(plant.destinations[0], frame);
   Blemishes blemishes(plant, 1);
-  blemishes.note({0, frame, due, Alignment::none, levels}, Mark::missing, 1);
+  blemishes.note({0, frame, due, Alignment::none, levels}, nullptr, Mark::missing, 1);
   blemishes.survey(due, 1, [&](DestinationId) { return frame; });
   pb::Report report;
   blemishes.report(plant.replicas[0], 0, report);
@@ -60,9 +60,9 @@ class Reporter {
       for (DestinationId id = 0; id < plant_.destinations.size(); ++id) {
         if (!loses(dice)) continue;
         if (dice() % 2 == 0) {
-          blemishes.note({id, frame_, {}, Alignment::none, {&level, 1}}, Mark::missing, 0);
+          blemishes.note({id, frame_, {}, Alignment::none, {&level, 1}}, nullptr, Mark::missing, 0);
         } else {
-          blemishes.note_skipped({id, frame_ + 1, {}, Alignment::none, {&level, 1}}, frame_);
+          blemishes.note_skipped({id, frame_ + 1, {}, Alignment::none, {&level, 1}}, nullptr, frame_);
         }
       }
       if (frame_.value % 10 == 0) report();

@@ -1,6 +1,5 @@
 // What the as-run log has of a node that restarted before any replica had stored what it aired.
 #include "node/agent/journal_file.h"
-#include "tests/known_issue.h"
 #include "tests/registry/as_run/kept_log.h"
 
 namespace fabric::lab {
@@ -56,8 +55,7 @@ TEST_F(NodesJournal, KeepsThemThroughASecondRestart) {
   EXPECT_THAT(before_its_start(), ElementsAre("unheard", "marked cam1", "clear cam1"));
 }
 
-TEST_F(NodesJournal, KnownIssueThatOfAnotherPlantTellsNothing) {
-  const test::KnownIssue issue("marked cam1");
+TEST_F(NodesJournal, ThatOfAnotherPlantTellsNothing) {
   cut_off("out", 8s);
   wait(3s);
   lose_signal(1s);

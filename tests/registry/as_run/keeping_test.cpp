@@ -148,7 +148,7 @@ TEST_F(KeptLog, AnOutageThatEndedWithItsRouteIsInNoLaterPeriod) {
   request("reg1", "POST", "/api/v1/salvos",
           R"({"id": "off", "routes": [{"destination": "pgm", "source": null}]})");
   wait(2s);
-  ASSERT_THAT(all(), ElementsAre("marked cam1", "clear cam1", "off cut"));
+  ASSERT_THAT(all(), ElementsAre("marked cam1", "clear", "off cut"));
   EXPECT_THAT(lines("all=true&since=" + now()), IsEmpty());
 }
 

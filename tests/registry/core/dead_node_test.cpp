@@ -224,17 +224,11 @@ TEST_F(UnheardCue, AndABadByteBeforeTheNote) {
 }
 
 // The journal is then just what a node would have left that died before the cue.
-TEST_F(UnheardCue, KnownIssueAndAnOldCopyOfTheJournal) {
-  const KnownIssue issue("cam1 cam1");
+TEST_F(UnheardCue, AndAnOldCopyOfTheJournal) {
   air_it();
   sim.kill(process("out1"), true);
   sim.aired(process("out1")) = before_the_cut;
-  lose("cam2", 7s);
-  run(3s);
-  tap = nullptr;
-  sim.start(process("out1"));
-  run(7s);
-  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  expect_it_to_outlast_its_source();
 }
 
 TEST_F(UnheardCue, IsNotedOnceAFullDiskHasRoom) {

@@ -46,9 +46,13 @@ class GoneBack : public testing::Test, public Rig {
     }
   }
 
-  void expect_recovery() {
+  void recover() {
     on(follower(),
        [this, id = follower()](LocalTime now) { registry(id).start_epoch(now, nullptr, [](bool) {}); });
+  }
+
+  void expect_recovery() {
+    recover();
     run(3s);
     EXPECT_EQ(playing("mon1"), "cam3 cam3");
     EXPECT_EQ(status(follower())->destination(plant.destination_ids.at("mon1")).status, Liveness::live);
@@ -216,6 +220,40 @@ TEST_P(LostCuesThatAreDue, AreStoppedByAKeptCancelOrLockUnlessTheyAired) {
     EXPECT_FALSE(is_pending(state)) << id;
     EXPECT_EQ(has_aired(state), GetParam()) << id;
   }
+}
+
+TEST_P(LostCuesThatAreDue, AreStoppedByALockBeforeAnyRecoveryUnlessTheyAired) {
+  const std::string expected = GetParam() ? "cam3 cam3" : playing("mon2");
+  copy_disks();
+  submit({.id = "cue", .frame = frame_in(2s), .routes = {route("mon2", "cam3")}});
+  run(GetParam() ? 3s : 500ms);
+  sim.kill(process("out1"), true);
+  restart_replicas(true);
+  const SalvoRequest lock{
+      .id = "lock", .routes = {{plant.destination_ids.at("mon2")}}, .intent = ask::Lock{"on air"}};
+  ASSERT_EQ(submit(lock)->outcome, Outcome::accepted);
+  sim.start(process("out1"));
+  for (int looks = 0; looks < 1000; ++looks, run(10ms)) {
+    if (looks == 400) recover();
+    ASSERT_THAT(playing("mon2"), testing::AnyOf("", expected)) << looks;
+  }
+  EXPECT_EQ(playing("mon2"), expected);
+  EXPECT_FALSE(is_pending(lookup("cue")->routes.at(0).state));
+}
+
+TEST_F(GoneBack, ARecoveryByEveryReplicaKeepsACancelForANodeThatNoneHasHeard) {
+  const std::string before = playing("mon1");
+  copy_disks();
+  submit({.id = "cue", .frame = frame_in(12s), .routes = {route("mon1", "cam3")}});
+  run(500ms);
+  sim.kill(process("out1"), true);
+  restart_replicas(true);
+  recover();
+  run(4s);
+  EXPECT_THAT(cancel("cue")->reason, HasSubstr("which a cancel stops when it returns"));
+  sim.start(process("out1"));
+  run(8s);
+  EXPECT_EQ(playing("mon1"), before);
 }
 
 TEST_F(GoneBack, RestartsThatLoseNothingEstrangeNobody) {
