@@ -74,6 +74,8 @@ class Blemishes {
     std::string fallback;
     bool covered = false;
     std::optional<std::string> next_source;
+    std::vector<std::uint32_t> gaps;
+    bool ended = false;
   };
 
   // One output's, while it has runs that are not in the journal.
