@@ -132,6 +132,7 @@ TEST_P(CoveredDeadSource, IsNotWaitedForAsTheOutputsNodeStarts) {
 
 TEST_P(CoveredDeadSource, FailsACueThatCameDueWhileTheOutputsNodeWasDown) {
   take("bare", "away", 200);
+  wait(1s);  // for its journal to have the cue
   lose_it();
   restart_after(6s);
   EXPECT_THAT(lines("bare", 9), testing::Contains("failed cam>away"));
