@@ -32,15 +32,15 @@ A guest that starts early, on a port that awaits one who has never sent, brings 
 A take can still bring back a resting spare whose port another id now has, without the refusal. The record then keeps the two apart.
 
 **A last guest that restarts** off air brings a new SSRC, as the next guest would from that host. It first passed for the next one, and the promise was widened to allow that.
-Now an address that has played under another id stays that id's, unless the connection states it as `source_ip`. `GuestsInTurn` draws restarts, crashes and hand-overs.
-The price is that one device's senders cannot take turns on a port with no `source_ip`.
+Now an address that has played under another id stays that id's. A stated `source_ip` was at first excepted, but it is no evidence, since the last guest has that address too.
+Such a connection is refused, and `auto` passes over ports that have had another id. `GuestsInTurn` draws restarts, crashes and hand-overs.
+The price is that one device's senders cannot take turns on a port, and that one which takes a new id as it boots needs a new port.
 
-**What is left** cannot be told from a sound case by any packet, so each needs a refusal of that case too.
+**What is left** cannot be told from a sound case by any packet, so it needs a refusal of that case too.
 
 | Left | The sound case with the same packets | The refusal that would close it |
 |---|---|---|
-| an early guest, `SharedPort.KnownIssueAnEarly` | the first sender on any port | a `sender_id` with no `source_ip` on a unicast port. That is the form of every connection from an SDP with no source filter. |
-| a restart at a stated address, `SharedPort.KnownIssueTheLast` | a device's second sender, or one that is renamed as it boots | a second id from one host to one port, for good |
+| an early guest, `SharedPort.KnownIssueAnEarly` | the first sender on any port | a `sender_id` with no `source_ip` on a unicast port. That is the form of every connection from an SDP with no source filter, so it is still accepted. The SDP's origin is no substitute: behind a NAT, or on a device with two networks, it is another address. |
 
 **Senders' ports.** A port that a node chose at a stated host passed for a stated one from the next patch on, and other nodes never heard of it.
 The connection now says `chose_port`. Such a port is kept while its sender is off, every node is told of it, and the registry refuses the loser of a race with 503.

@@ -391,11 +391,10 @@ bool Inputs::is_known_as_own(const Listener& listener, const PortSender& sender,
 
 // A source address belongs to the id that has it, and an id that was given none keeps the first that it had.
 // Only the same SSRC can take it to another. A new SSRC at an address that another id has had may be that
-// one's restart, so only a connection that states the address can take it over.
+// one's restart, even if this connection states the address.
 bool Inputs::may_be_new_sender(EdgeSocket socket, const Listener& listener, const PortSender& sender) const {
   const Foreign& foreign = *listener.foreign;
-  if (foreign.stand_in == sender) return false;
-  if (listener.senders.empty() && is_anothers_host(port_senders_, sender, foreign.sender_id)) return false;
+  if (foreign.stand_in == sender || is_anothers_host(port_senders_, sender, foreign.sender_id)) return false;
   bool has_host = false;
   bool is_bound = listener.senders.empty();
   for (std::size_t leg = 0; leg < std::min(foreign.binding.size(), kMaxLegs); ++leg) {

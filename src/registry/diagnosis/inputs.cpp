@@ -121,8 +121,8 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
           fmt::format("gets packets from {}.{}.{}.{} that are another sender's, by their address or SSRC, so "
                       "they are dropped",
                       detail >> 24 & 0xFF, detail >> 16 & 0xFF, detail >> 8 & 0xFF, detail & 0xFF),
-          "start its own sender. If that is its address, state it as source_ip and restart the sender, or "
-          "connect it on another port, or disconnect it and connect it with no sender_id"};
+          "start its own sender. If that is its address, connect it on another port, or "
+          "disconnect it and connect it with no sender_id"};
     case InputFault::early:
     case InputFault::late:
       return mistimed(flow, trouble.fault == InputFault::early,
@@ -135,8 +135,8 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
       return {
           "is muted beside its picture, since the timestamps of one are too uneven or too new to place it to "
           "a sample",
-          "it plays by itself once they have shown enough; or have its sender send RTCP, or set "
-          "sync_by_arrival = true in the plant file"};
+          "have its sender send RTCP, or set sync_by_arrival = true in the plant file. It plays by itself "
+          "if they are only new or jitter slightly, but not if they are rounded and its clock drifts"};
     case InputFault::jumped:
       return {
           "had a jump in its timestamps",

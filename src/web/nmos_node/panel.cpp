@@ -357,6 +357,10 @@ void Panel::publish(PlantTime now) {
   update.lent = agent_.lent();
   update.busy = agent_.busy();
   update.strangers = edges_.inputs().strangers();
+  if (const edge::PortSenders& now_known = edges_.inputs().port_senders();
+      !port_senders_ || *port_senders_ != now_known)
+    port_senders_ = std::make_shared<const edge::PortSenders>(now_known);
+  update.port_senders = port_senders_;
   update.others_groups = agent_.others_groups();
   update.leaders = leaders_;
   update.plant = keep_alive(*plant_);

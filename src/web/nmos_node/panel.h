@@ -51,6 +51,7 @@ struct Update {
   std::shared_ptr<const Plant> plant;             // as keep_alive gives it
   bool locked = false;                            // the node has the time; this stays true
   Era era;                                        // of its settings and routes
+  std::shared_ptr<const edge::PortSenders> port_senders;
 };
 
 // A salvo as the web side asks for it, which knows no time.
@@ -141,6 +142,7 @@ class Panel final : private AgentWatcher {
   bool copy_due_ = false;
   std::map<FlowId, Spare> spares_;
   std::optional<AdmissionCopy> admission_copy_;
+  std::shared_ptr<const edge::PortSenders> port_senders_;  // as last published
   std::optional<KeptFile> staged_copy_;
   SettingsByKey followed_;                         // senders' settings, as last applied
   std::map<std::string, LateStarts> late_starts_;  // by the keys of those

@@ -41,6 +41,7 @@ void Service::take_edition(const Plant& edition) {
 
 void Service::on_update(const Update& update) {
   if (update.plant && update.plant.get() != &plant()) take_edition(*update.plant);
+  port_senders_ = update.port_senders;
   if (!mirror_) mirror_ = std::make_unique<Mirror>(with_.resources, with_.self);
   for (const End* end : mirror_->apply(update)) {
     if (listener_) listener_(*end);

@@ -40,6 +40,8 @@ class Service {
   void on_stranger(std::function<void()> listener) { stranger_listener_ = std::move(listener); }
   void note_verdict(FlowId flow, const edge::Identity& sender, edge::PortVerdict verdict);
 
+  const edge::PortSenders& port_senders() const { return *port_senders_; }  // once there is a mirror
+
   // After each later edition of the plant, with the resources that it removed.
   using OnEdition = std::function<void(const std::vector<std::pair<nmos::Kind, std::string>>& gone)>;
   void on_edition(OnEdition listener) { edition_listeners_.push_back(std::move(listener)); }
@@ -91,6 +93,7 @@ class Service {
   std::vector<OnEdition> edition_listeners_;
   edge::Inputs::Strangers strangers_;
   std::function<void()> stranger_listener_;
+  std::shared_ptr<const edge::PortSenders> port_senders_;
   std::list<Waiter> waiters_;
   bool recalled_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control/digest.h"
 #include "control/input_stream.h"
 #include "control/users.h"
 #include "plant/describe.h"
@@ -111,6 +112,25 @@ std::vector<FlowId> listening_with(Service& service, const pb::Connection& conne
   return spares;
 }
 
+// Whether a new sender could never play on that port, since it would pass for a restart of one that has. With
+// no source_ip that is not known until it sends, but a port that the node chooses can avoid the risk.
+bool was_anothers(Service& service, const pb::Connection& connection, const pb::Connection::Leg& leg) {
+  if (connection.peer().empty()) return false;
+  const std::uint64_t id = digest(connection.peer());
+  bool anothers = false;
+  for (const edge::LegAddress& heard : binding_of(connection, service.mirror().node())) {
+    if (heard.port.port != leg.port() || is_multicast(heard.port.address)) continue;
+    for (const auto& [sender, played] : service.port_senders()) {
+      if (sender.port != heard.port.port || sender.payload_type != heard.payload_type) continue;
+      if (heard.senders.empty() ? !leg.chose_port() : std::ranges::count(heard.senders, sender.host) == 0)
+        continue;
+      if (played.id == id) return false;
+      anothers = true;
+    }
+  }
+  return anothers;
+}
+
 // A stream is its address, port and source address. Two senders that those cannot tell apart could change
 // places at any restart or pause, so the second is given a free port if it left the choice, or else refused.
 void keep_senders_apart(Service& service, pb::Connection& connection) {
@@ -124,8 +144,16 @@ void keep_senders_apart(Service& service, pb::Connection& connection) {
     for (;; leg.set_port(leg.port() + 4)) {
       const std::vector<FlowId> spares = listening_with(service, connection, leg.port());
       const auto other = std::ranges::find_if(spares, is_in_the_way);
-      if (other == spares.end()) break;
+      if (other == spares.end() && !was_anothers(service, connection, leg)) break;
       if (leg.chose_port()) continue;
+      if (other == spares.end()) {
+        throw api::BadRequest(
+            fmt::format("another sender has played from that source_ip on port {}, and no packet would show "
+                        "whether it had restarted; give this sender a port of its own, or connect it with no "
+                        "sender_id",
+                        leg.port()),
+            500);
+      }
       throw api::BadRequest(
           fmt::format(
               "{} has another sender on port {}, and no packet would show which is which; give this "

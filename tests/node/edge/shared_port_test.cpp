@@ -143,7 +143,7 @@ TEST_P(NextGuest, IsMarkedUntilItSendsAndNeverPlaysTheLast) {
   legs_ = std::min(legs, 2);
   is_one_port_ = legs == 3;
   begin(0, named);
-  is_filtered_ = one_host;  // nothing else gives the next guest an address that the last has had
+  is_filtered_ = one_host;
   if (between == Between::overlap) {
     connect(1);
     EXPECT_EQ(run(1s), (std::array{Senders{0}, Senders{}}));
@@ -157,8 +157,9 @@ TEST_P(NextGuest, IsMarkedUntilItSendsAndNeverPlaysTheLast) {
   EXPECT_EQ(run(1s)[1], Senders{});
   EXPECT_EQ(fault(1), InputFault::other_sender);
   resume(1);
-  EXPECT_EQ(run(1s)[1], Senders{1});
-  EXPECT_NE(fault(1), InputFault::other_sender);
+  // From the last one's address, it sends what a restart of that would.
+  EXPECT_EQ(run(1s)[1], one_host ? Senders{} : Senders{1});
+  EXPECT_EQ(fault(1) == InputFault::other_sender, one_host);
   pause(1);
   EXPECT_EQ(run(2s)[1].count(0), 0) << "the last guest stands in";
   disconnect(1);
@@ -209,7 +210,7 @@ TEST_F(SharedPort, ASenderKeepsItsIdOnANewHostWhileItsSsrcRunsOn) {
   EXPECT_EQ(run(1s)[0], Senders{0});
 }
 
-TEST_F(SharedPort, ARenamedSenderPlaysWithNoIdAndUnderItsNewOneOnceItRestartsAtAStatedAddress) {
+TEST_F(SharedPort, ARenamedSenderPlaysWithNoIdButNotUnderItsNewOneOnThatPort) {
   begin(0);
   disconnect(0);
   connect(1, false);
@@ -222,7 +223,7 @@ TEST_F(SharedPort, ARenamedSenderPlaysWithNoIdAndUnderItsNewOneOnceItRestartsAtA
   devices_[1].identity.peer = kHost;
   is_filtered_ = true;
   connect(1);
-  EXPECT_EQ(run(1s)[1], Senders{0});
+  EXPECT_EQ(run(1s)[1], Senders{}) << "whatever address is stated";
 }
 
 TEST_F(SharedPort, KnownIssueAnEarlyGuestPlaysUnderItsOwnId) {
@@ -274,8 +275,7 @@ TEST_P(GuestsInTurn, TheLastNeverPassesForTheNextHoweverItRestarts) {
 
 // The connection names that address, port and source, and its packets are those that the next guest would
 // send.
-TEST_F(SharedPort, KnownIssueTheLastGuestOfAStatedHostRestartsOffAir) {
-  const test::KnownIssue issue("it passes for the next");
+TEST_F(SharedPort, TheLastGuestOfAStatedHostRestartsOffAir) {
   share_a_host(1);
   is_filtered_ = true;
   begin(0);

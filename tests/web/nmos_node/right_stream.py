@@ -215,6 +215,9 @@ class FreePort(OnOnePort):
         self.assertEqual(ports, [5004, 5008])
         with tone(0x11, ("127.0.0.1", 5004)), tone(0x22, ("127.0.0.1", 5008)):
             self.hear(0x22)
+            self.take("speaker", "cam1")
+            self.ask("speaker", self.sdp, transport_params=legs)
+            self.assertEqual(self.ports_of(self.receiver("speaker audio"))[0], 5012, "the last may restart")
 
 
 class ReceiverFirst(OnOnePort):
@@ -313,7 +316,8 @@ class RenamedSender(OnOnePort):
         with tone(0x11, self.leg):
             self.join("speaker", self.leg)
             self.hear(0x11)
-            self.join("speaker", self.leg)
+            self.assertIn("a port of its own", self.ask("speaker", audio_sdp(self.leg), 500)["error"])
+            self.join("speaker", self.leg, self.sdp)
             self.heard()
             self.assertEqual(self.heard(), {0})
             self.patch(self.receiver("speaker audio"), {"master_enable": False, "activation": NOW})
