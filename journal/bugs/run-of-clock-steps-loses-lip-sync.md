@@ -23,4 +23,4 @@ Ten that had ended in step now end 2 to 4 samples out, and one muted. All of tho
 
 Steps that go both ways still count as noise, which can mute the sound for good.
 
-**Tests.** `ClockSteps.InARunLeaveSoundInStep`, and `ClockSteps.KnownIssueInARun*` for what is open.
+**Tests.** `ClockSteps.InARunLeaveSoundInStep` and `InARunLeaveThePicturePlaying`. A mean within 1% of the rate [no longer counts as wrong](timestamps-that-the-filter-misreads.md#slews-stalls-and-steps-of-a-sample-fixed).

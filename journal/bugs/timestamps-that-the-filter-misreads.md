@@ -2,13 +2,13 @@
 
 These were found on real processes, with senders whose content says when it was captured, and compared with the rules that [the filter](../foreign-clocks.md) replaced.
 
-## Rounded pictures from a camera with no genlock (fixed, by muting)
+## Rounded pictures from a camera with no genlock (fixed)
 
 At 25 frames/s, timestamps that are rounded to 1 ms show a drift of 50 ppm as one step every 20 s. The pictures come on time, so each step was taken off,
 while the sound was resampled to follow its own creep. The two were 167 samples apart after 70 s, and parting. The old rules had them 116 apart.
 
-A small step of a stream that does not creep, the way that the other one does, now leaves the pair unsure. Believing it instead would keep the sound playing,
-but up to 24 samples out, where one is promised. Until that first step the packets are those of a genlocked picture, so that much cannot be seen.
+A small step of a stream that does not creep, the way that the other one does, now leaves the pair unsure. One of just a millisecond is believed, and the pair is then held as reports hold it.
+With RTCP or `sync_by_arrival` it plays within 27 samples, and has 5 frames marked at each step. With neither it is muted, since one sample is promised, and `fabric why` blames the rounding. Until that first step the packets are those of a genlocked picture, so that much cannot be seen.
 
 ## A clock that wanders fast (fixed, but for jitter)
 
@@ -32,7 +32,7 @@ The shorter mean, at 5 sigmas, also muted 11 frames of steady senders. So did op
 Clearing the mean at each opening, and opening at the gate with no lag, each put a `Creep` test a sample out, and were dropped after the last row was taken.
 What is left is the time that a turn needs to show through jitter, which `TrueTimes.KnownIssueJitter` pins. Such senders are muted for four frames in five.
 
-## Rounded pictures at 29.97 frames/s (fixed for a file that is heard from its start)
+## Rounded pictures at 29.97 frames/s (fixed)
 
 Their rounding passes for noise of 290 us, whose bound stays far over a sample. But a timestamp of 0 was not rounded. While each later one is the nearest millisecond
 to its count, the count is its time, and the sound plays bit-exact after 2 s. The first that is not restarts the fit: left as sure as it had become, it played a camera 7.5 samples out.
@@ -40,5 +40,22 @@ to its count, the count is its time, and the sound plays bit-exact after 2 s. Th
 A camera's drift hides in that rounding until it comes to 33 us. So the pair is muted if its sound creeps, which a file's does not. A free-running picture beside sound that
 is locked to the stamping clock could still pass for a file until then. That was not measured. At 24, 30 and 60 frames/s the rounding would hide 8 samples or more, so those stay muted.
 
-A file that is joined later stays muted (`TrueTimes.KnownIssueRounded`). The middle of its timestamps' range would place it to 17 us, but only if they were rounded to the nearest.
-Truncated ones look the same, and would play 24 samples out.
+A file that is joined later is placed by the middle of its timestamps' range, to 17 us, and plays bit-exact after 3 s. That takes them to be rounded to the nearest, as the filter takes any noise to be even.
+Truncated ones look the same, and would play 24 samples out. Pictures that alone drift by 3 to 20 ppm play up to 1.8 samples out, for up to 21 frames, before the rounding shows it.
+
+## Slews, stalls and steps of a sample (fixed)
+
+These are drawn senders in virtual time. The first two were known as mutes, and the drawn ones showed that they also played out of step.
+
+| Sender | Change | Before | After |
+|---|---|---|---|
+| slews by 0.2 to 0.8% for 4 s; 30 senders | a picture within 1% of its rate is not refused, unless it has the sibling rate | 1,313 frames wrong, by up to 26 ms; 960 muted afterwards | 0 wrong; 1,952 muted |
+| | a fresh line may have a rate of 1% | | 0 and 0, also of 100 senders |
+| slews by 0.03 to 9%; 40 senders | those two | 657 wrong | 219 wrong, all at 0.11% |
+| | the clock of a picture with the sibling rate is still followed | | 0 wrong, of 100 senders |
+| wanders by up to 8 ms; 150 senders | all these, a step amid noise leaves its pair unsure, and the sibling verdict ends on either side | 139 wrong, by up to 235 samples | 2 wrong, by 1.9 |
+| stalls and drops pictures; 60 senders | the gateway leaves out their sequence numbers | 62 wrong, by up to two frames; 150 muted afterwards | 0 and 0 |
+| | without that, a window with one picture sets no usual arrival | | 0 and 0, of 150 senders |
+| steps by 15 to 45 us; 40 senders | the line opens up when rounding ends a break | 10 wrong, by up to 1.9 samples | 0 wrong |
+
+Starting a refused picture afresh, in place of following its clock, also cured the slew of 0.11%. But it forgot the picture's steps and kept the sound's, and 5 of 60 wandering senders then played out of step, where 1 had.

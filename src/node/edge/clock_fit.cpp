@@ -15,7 +15,7 @@ constexpr double kLeastGate = 27;
 constexpr double kLeastLag = 9;  // jitter that never leaps leaves less in the mean misfit
 
 constexpr double kWorstCrystal = 100;
-constexpr double kWildestRate = 2000;
+constexpr double kWildestRate = 5000;  // so a fresh line follows a slew of 1%
 constexpr double kWander = 1e-3;  // the variance that a rate gains in a second: 10 ppb/s for some seconds
 constexpr double kGateSigmas = 5;
 constexpr double kBoundSigmas = 3.5;
@@ -141,6 +141,8 @@ std::optional<Nanos> ClockFit::add(Nanos count, Nanos lead, Nanos holds) {
     return follow_break(then, found, seconds(holds));
   }
   if (is_off) return follow_break(then, found, seconds(holds));
+  // A step of about a sample ends its break by rounding, and the line must then be free to take it up.
+  if (break_ && !rests_on_noise_ && std::abs(misfit) > tick_) line_.phase_variance += misfit * misfit;
   if (break_) misfit_ = 0;
   if (break_ && break_->points > 1) doubted_ = {break_->began, then};
   break_.reset();

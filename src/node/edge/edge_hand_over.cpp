@@ -81,6 +81,10 @@ void StepBridge::write_hand_over(pb::InputHandOver& out) const {
   numbering.set_first_error(first_error_);
   numbering.set_unproven_until(unproven_until_.count());
   numbering.set_is_noisy(is_noisy_);
+  if (rounded_) {
+    numbering.set_least_rounding(rounded_->least.count());
+    numbering.set_most_rounding(rounded_->most.count());
+  }
   numbering.set_arrival_origin(epoch_ns(arrival_origin_));
 }
 
@@ -100,7 +104,8 @@ void StepBridge::inherit(const pb::InputHandOver& old) {
   first_error_ = numbering.first_error();
   unproven_until_ = Nanos{numbering.unproven_until()};
   is_noisy_ = numbering.is_noisy();
-  is_rounded_file_ = framed() && unproven_until_ > 0ns;  // no other picture needs a proof
+  if (numbering.has_least_rounding())
+    rounded_ = {Nanos{numbering.least_rounding()}, Nanos{numbering.most_rounding()}};
   first_timestamp_ = numbering.first_timestamp();
   last_ticks_ = numbering.last_ticks();
   phase_ticks_ = numbering.phase_ticks();
@@ -215,6 +220,7 @@ void LipSync::write_hand_over(pb::InputHandOver& out) const {
   encode(leaders_steps_, *sync.mutable_leaders_steps());
   sync.set_unsure(unsure_);
   sync.set_were_alike(were_alike_);
+  if (coarse_step_) sync.set_coarse_step(epoch_ns(*coarse_step_));
   sync.set_unchecked(unchecked_.count());
   if (!jumps_) return;
   pb::InputHandOver::LipSync::Jumps& jumps = *sync.mutable_jumps();
@@ -236,6 +242,7 @@ void LipSync::inherit(PlantTime now, const pb::InputHandOver& old) {
   leaders_steps_ = decode(old.lip_sync().leaders_steps());
   unsure_ = old.lip_sync().unsure();
   were_alike_ = old.lip_sync().were_alike();
+  if (old.lip_sync().has_coarse_step()) coarse_step_ = PlantTime{Nanos{old.lip_sync().coarse_step()}};
   unchecked_ = Nanos{old.lip_sync().unchecked()};
   disputed_ = old.lip_sync().disputed();
   if (!old.lip_sync().has_jumps()) return;

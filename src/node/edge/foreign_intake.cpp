@@ -55,7 +55,17 @@ ForeignStream::Event ForeignStream::take_newcomer(const Legs::Admitted& admitted
 }
 
 ForeignStream::Event ForeignStream::take_own(Piece piece, std::size_t leg) {
-  if (!has_right_format(piece) || !keeps_plant_time(piece, true)) return Event::none;
+  if (!has_right_format(piece)) {
+    // Its clock is still followed, or what that does meanwhile would later pass for a step.
+    if (running_ && survey_.has_sibling_rate() && !piece.fills &&
+        steps_.fit(piece) == StepBridge::Fit::fits) {
+      steps_.follow(piece);
+      steps_.count(piece);
+      steps_.note_stored(piece);
+    }
+    return Event::none;
+  }
+  if (!keeps_plant_time(piece, true)) return Event::none;
   const bool playing = active(piece.time);
   if (piece.fills) {
     if (playing && steps_.has_place(piece)) {

@@ -46,8 +46,9 @@ void settle_doubts(ForeignStream& sound, const ForeignStream& leader) {
 enum class Hold : std::uint8_t { arrival, reports, timestamps };
 
 // A file's sound does not creep. Where it does, the rounding of the pictures may hide that they do too.
-bool is_either_vague(const ForeignStream& stream, const ForeignStream& leader) {
-  return stream.is_vague() || leader.is_vague() || (leader.is_rounded_file() && stream.clock().rate() != 0);
+bool is_either_vague(const LipSync& sync, const ForeignStream& stream, const ForeignStream& leader) {
+  return stream.is_vague() || leader.is_vague() || sync.is_coarse() ||
+         (leader.is_rounded_file() && stream.clock().rate() != 0);
 }
 
 // Timestamps that are too vague for a sample leave whatever else there is.
@@ -57,7 +58,7 @@ Hold hold_of(const LipSync& sync, const ForeignStream& stream, const ForeignStre
   const bool has_more =
       stream.flow().sync_by_arrival || (stream.reported().origin() && leader.reported().origin());
   const bool is_rough =
-      is_either_vague(stream, leader) || stream.clock().is_noisy() || leader.clock().is_noisy();
+      is_either_vague(sync, stream, leader) || stream.clock().is_noisy() || leader.clock().is_noisy();
   return sync.is_by_reports() || (is_rough && has_more) ? Hold::reports : Hold::timestamps;
 }
 
@@ -66,7 +67,8 @@ bool is_in_doubt(Hold hold, const LipSync& sync, const ForeignStream& stream, co
   if (sync.is_disputed()) return true;
   if (hold == Hold::arrival || stream.flow().format.essence != Essence::audio) return false;
   if (hold == Hold::timestamps)
-    return stream.is_unsure() || leader.is_unsure() || sync.is_unsure() || is_either_vague(stream, leader);
+    return stream.is_unsure() || leader.is_unsure() || sync.is_unsure() ||
+           is_either_vague(sync, stream, leader);
   const Nanos bound = sync.unreported(stream, leader) + (stream.clock().bound() + leader.clock().bound()) / 2;
   return !stream.flow().sync_by_arrival && (stream.jumps_in_doubt() || bound > kSmallJump + kOneSample);
 }
@@ -216,7 +218,7 @@ void ForeignSource::place(PlantTime now, Member& member, ForeignStream& leader) 
   }
   const Hold hold = hold_of(sync, stream, leader);
   const bool was_in_doubt = std::exchange(member.in_doubt, is_in_doubt(hold, sync, stream, leader));
-  const bool is_vague = hold == Hold::timestamps && is_either_vague(stream, leader);
+  const bool is_vague = hold == Hold::timestamps && is_either_vague(sync, stream, leader);
   if (was_in_doubt != member.in_doubt) stream.leave_cohort();
   if (member.in_doubt) stream.note(now, is_vague ? InputFault::vague : InputFault::jumped);
   if (!member.in_doubt) stream.forget(InputFault::vague);

@@ -28,12 +28,11 @@ Nanos unchecked(const ForeignStream& stream, const ForeignStream& leader) {
 }
 
 // Coarse timestamps show a creep as a small step now and then, the way that the other stream creeps. Taking
-// each off would let the two part for good, which only a source that accepts arrival can afford.
+// each off would let the two part for good.
 bool may_be_rounded_creep(const Steps& steps, const ForeignStream& stream, const ForeignStream& other) {
   constexpr double kLeastCreep = 3e-6;
   const double creep = other.clock().rate();
-  return !stream.flow().sync_by_arrival && steps.small > 0 &&
-         std::abs(creep) > std::max(kLeastCreep, 4 * std::abs(stream.clock().rate())) &&
+  return steps.small > 0 && std::abs(creep) > std::max(kLeastCreep, 4 * std::abs(stream.clock().rate())) &&
          (creep > 0 ? steps.taken_off > 0ns : steps.taken_off < 0ns);
 }
 
@@ -88,12 +87,28 @@ Nanos LipSync::share_steps(PlantTime now, const ForeignStream& stream, const For
     were_alike_ = true;
     return unlike;
   }
+  if (own.count == 0 && is_coarse_step(now, leaders, stream, leader)) {
+    settle_steps(now, stream, leader);
+    were_alike_ = true;
+    coarse_step_ = now;
+    return unlike;
+  }
+  const bool may_creep =
+      may_be_rounded_creep(own, stream, leader) || may_be_rounded_creep(leaders, leader, stream);
   unsure_ = unsure_ || own.unsure + leaders.unsure > 0 || std::max(own.small, leaders.small) > 1 ||
             stream.clock().is_noisy() || leader.clock().is_noisy() ||
-            may_be_rounded_creep(own, stream, leader) || may_be_rounded_creep(leaders, leader, stream);
+            (may_creep && !stream.flow().sync_by_arrival);
   const Nanos calm = now - std::max(stream.disturbed(), leader.disturbed());
   if (!unsure_ && calm > kStepsTogether) settle_steps(now, stream, leader);
   return 0ns;
+}
+
+// One step of a millisecond is the leader's share of the stream's creep, if that has had time to come to it.
+bool LipSync::is_coarse_step(PlantTime now, const Steps& steps, const ForeignStream& stream,
+                             const ForeignStream& leader) const {
+  return steps.count == 1 && abs(abs(steps.taken_off) - kRounding) <= kOneSample &&
+         may_be_rounded_creep(steps, leader, stream) &&
+         (!coarse_step_ || std::abs(stream.clock().rate()) * (now - *coarse_step_) > kRounding * 3.0 / 4);
 }
 
 void LipSync::settle_steps(PlantTime now, const ForeignStream& stream, const ForeignStream& leader) {

@@ -52,6 +52,9 @@ class LipSync {
   // Its steps and its leader's do not add up to the same, and nothing shows which to believe.
   bool is_unsure() const { return unsure_; }
 
+  // Its leader's timestamps have shown a creep as a step of their rounding, so they place it no better.
+  bool is_coarse() const { return coarse_step_.has_value(); }
+
   // By how much small steps may have put it out since reports last bore its place out.
   Nanos unreported(const ForeignStream& stream, const ForeignStream& leader) const;
 
@@ -99,6 +102,8 @@ class LipSync {
 
   // Returns the move that is due.
   Nanos share_steps(PlantTime now, const ForeignStream& stream, const ForeignStream& leader);
+  bool is_coarse_step(PlantTime now, const Steps& steps, const ForeignStream& stream,
+                      const ForeignStream& leader) const;
   void settle_steps(PlantTime now, const ForeignStream& stream, const ForeignStream& leader);
   PlantTime despite_steps(const ForeignStream& stream, const ForeignStream& leader,
                           const Evidence& best) const;
@@ -121,7 +126,8 @@ class LipSync {
   Nanos shared_{0};          // all the moves that steps have given a locked stream
   Nanos unchecked_{0};       // its steps less its leader's, when reports last agreed with its place
   Nanos last_unchecked_{0};
-  PlantTime unchecked_at_;  // when that last changed
+  PlantTime unchecked_at_;                // when that last changed
+  std::optional<PlantTime> coarse_step_;  // the last
   std::optional<Proposal> proposal_;
   std::optional<Calm> calm_;
   std::optional<Jumps> jumps_;

@@ -105,8 +105,8 @@ void StepBridge::begin(Piece& first) {
   fit_.add(0ns, time_of(phase_ticks_), kSmallJumpsTrial);
   if (!framed() && !locked() && timestamp % kOnTheMillisecond != 0) unproven_until_ = kFirstProof;
   // At other rates, rounding has so few values that it could hide a drift of many samples.
-  is_rounded_file_ = flow_->format.essence == Essence::video && !locked() && timestamp == 0 &&
-                     flow_->format.rate.den == 1001;
+  if (flow_->format.essence == Essence::video && !locked() && flow_->format.rate.den == 1001)
+    rounded_ = RoundedStamps::from(timestamp);
   locate(first);
   arrival_origin_ = first.punctual_origin;
   skew_ = first.skew;
@@ -386,13 +386,15 @@ bool StepBridge::follow(Piece& piece) {
   return follow_clock(piece) || overlaps || leaps;
 }
 
-// A file's first picture is at 0, which needs no rounding. While each later one is stamped with the nearest
-// millisecond to its count, that count is its time.
+// While rounding explains the timestamps, the fit is given none of it.
 Nanos StepBridge::unrounded(Nanos count, Nanos lead) {
-  if (!is_rounded_file_) return lead;
-  is_rounded_file_ = (count + lead) % kRounding == 0ns && abs(lead) < kRounding / 2 + 1us;
-  unproven_until_ = is_rounded_file_ ? kFilesProof : 0ns;
-  if (is_rounded_file_) return 0ns;
+  if (!rounded_) return lead;
+  if (rounded_->add(count, lead)) {
+    unproven_until_ = std::max(unproven_until_, (rounded_->is_within_a_sample() ? 0ns : count) + kFilesProof);
+    return 0ns;
+  }
+  rounded_.reset();
+  unproven_until_ = 0ns;
   // It is no file, so the fit has no grounds for being as sure as it is.
   fit_ = new_fit(*flow_, 0);
   fit_.add(0ns, 0ns, kSmallJumpsTrial);
@@ -451,6 +453,8 @@ bool StepBridge::judge_step(Piece& piece, Nanos size) {
     ++steps_.unsure;
     steps_.unchecked += size;
   }
+  // A fast turn passes for noise and then a step. The other stream may be away, and not see that noise.
+  steps_.unsure += fit_.is_noisy() ? 1 : 0;
   steps_.small += abs(size) <= kSmallJump ? 1 : 0;
   last_step_ = {piece.time, size, is_taken_off ? size : 0ns, is_taken_off};
   if (framed()) verdict_ = {piece.time, floors.usual, size};
@@ -508,6 +512,7 @@ void StepBridge::count(const Piece& piece) {
   if (!piece.fills) sequence_.add(piece.place);
   if (piece.second_field || piece.place.along != 0) return;
   window_.first_packet = std::min(window_.first_packet, piece.punctual_origin);
+  ++window_.beginnings;
   if (!usual_origin_) usual_origin_ = piece.punctual_origin;
   if (floors_) floors_->since = std::min(floors_->since, piece.punctual_origin + fit_.leap());
   if (verdict_ && (floors_ || piece.time - verdict_->at > kReviewedUntil)) verdict_.reset();
@@ -533,7 +538,9 @@ void StepBridge::note_stored(const Piece& piece) {
 
 void StepBridge::close_window() {
   const Window window = std::exchange(window_, {});
-  if (window.first_packet != PlantTime::max() && window.is_calm && !floors_) {
+  // One that a stall has filled has only the late packet that ends it, and says nothing of what is usual.
+  const bool is_stall = flow_->format.essence == Essence::video && window.beginnings == 1;
+  if (window.beginnings > 0 && !is_stall && window.is_calm && !floors_) {
     usual_origin_ = window.first_packet;
     calm_origins_ = {usual_origin_, calm_origins_[0], calm_origins_[1]};
   }

@@ -7,6 +7,7 @@
 #include "node/edge/arrival.h"
 #include "node/edge/believed_jumps.h"
 #include "node/edge/clock_fit.h"
+#include "node/edge/rounded_stamps.h"
 #include "node/edge/sequence.h"
 #include "node/edge/times.h"
 
@@ -99,7 +100,9 @@ class StepBridge {
   std::uint32_t first_timestamp() const { return first_timestamp_; }
   std::int64_t last_ticks() const { return last_ticks_; }
   std::int64_t phase_ticks() const { return phase_ticks_; }
-  Nanos phase_at(Nanos count) const { return fit_.phase_at(count) - residue_; }
+  Nanos phase_at(Nanos count) const {
+    return fit_.phase_at(count) - residue_ + (rounded_ ? rounded_->phase() : 0ns);
+  }
   Nanos residue() const { return residue_; }  // what has been taken off beyond whole ticks
   Nanos bridged() const { return time_of(bridged_) + residue_; }
   Steps steps() const;
@@ -108,7 +111,7 @@ class StepBridge {
 
   // Its timestamps do not yet place it to a sample: they are noisy, or too few.
   bool is_vague() const { return is_noisy_ || fitted_ < unproven_until_; }
-  bool is_rounded_file() const { return is_rounded_file_; }  // so its pictures are placed by their count
+  bool is_rounded_file() const { return rounded_.has_value(); }  // so its pictures are placed by their count
   const std::optional<Step>& last_step() const { return last_step_; }
 
   // That step may yet be undone, and nothing plays. Senders often drop a picture, so those after one are
@@ -136,7 +139,8 @@ class StepBridge {
     PlantTime last_of_second_field = PlantTime::max();  // by its frame's timestamp
     Nanos skew = Nanos::max();
     PlantTime latest = PlantTime::min();  // and the greatest
-    bool is_calm = true;                  // no break of its clock has ended in it
+    int beginnings = 0;
+    bool is_calm = true;  // no break of its clock has ended in it
 
     Nanos scatter() const { return latest < any_packet ? 0ns : latest - any_packet; }
   };
@@ -218,7 +222,7 @@ class StepBridge {
   std::int64_t first_error_ = 0;  // of a locked picture that is on the grid but for rounding
   Nanos unproven_until_{0};
   bool is_noisy_ = false;
-  bool is_rounded_file_ = false;
+  std::optional<RoundedStamps> rounded_;
   int frames_off_ = 0;  // in a row, far from `phase_ticks_`
   std::optional<Floors> floors_;
   std::optional<Verdict> verdict_;

@@ -32,6 +32,11 @@ constexpr double kRoughly = 0.035;  // each time
 constexpr double kClosely = 0.008;  // on average
 constexpr int kSureOfSampleRate = 3;
 
+double period_of(Rate rate) { return static_cast<double>(kVideoClockRate * rate.den) / rate.num; }
+double sibling_period(Rate rate) {
+  return rate.den == 1001 ? period_of(rate) / 1.001 : period_of(rate) * 1.001;
+}
+
 }  // namespace
 
 bool Survey::check(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles) {
@@ -131,7 +136,8 @@ void Survey::time_picture(std::uint32_t timestamp) {
   unevenness_ = std::max(unevenness_, std::abs(period - rates_.value));
   const std::int64_t mean = (wrapped_lead(timestamp, timed_from_) + count / 2) / count;
   const std::int64_t usual = frame_ticks(FrameNumber{1}, expected_.rate).value;
-  if (std::abs(mean - usual) <= 2 + 2 * unevenness_ / count) {
+  // Within 1% there is no standard rate but its sibling, and a sender's clock may be slewed that fast.
+  if (std::abs(mean - usual) <= std::max(usual / 100, 2 + 2 * unevenness_ / count)) {
     // Periods that are rounded to 1 ms must be timed for longer.
     steady_unevenness_ = std::max(steady_.count > 1 ? steady_unevenness_ : 0, unevenness_);
     tell_from_sibling(steady_unevenness_ > kEvenTicks ? steady_
@@ -141,17 +147,22 @@ void Survey::time_picture(std::uint32_t timestamp) {
   }
 }
 
+bool Survey::has_sibling_rate() const {
+  return expected_.essence == Essence::video && wrong_rate_ == std::llround(sibling_period(expected_.rate));
+}
+
 // Such as 60 from 59.94, whose periods differ by less than two ticks.
 void Survey::tell_from_sibling(Timed timed) {
   const int count = timed.count;
   const double period = static_cast<double>(timed.ticks) / count;
-  const double usual = static_cast<double>(kVideoClockRate * expected_.rate.den) / expected_.rate.num;
-  const double sibling = expected_.rate.den == 1001 ? usual / 1.001 : usual * 1.001;
+  const double usual = period_of(expected_.rate);
+  const double sibling = sibling_period(expected_.rate);
   const double doubt = 2.0 * static_cast<double>(steady_unevenness_) / count;
   const double off = std::abs(period - sibling);
   if (count >= kSureOfRate && off + doubt < std::abs(usual - sibling) / 3) {
     wrong_rate_ = std::llround(sibling);
-  } else if (wrong_rate_ != std::llround(sibling) || off > std::abs(period - usual) + doubt) {
+  } else if (wrong_rate_ != std::llround(sibling) ||
+             off > std::min(std::abs(period - usual), std::abs(usual - sibling)) + doubt) {
     wrong_rate_ = 0;
   }
 }

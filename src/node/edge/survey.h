@@ -18,6 +18,7 @@ class Survey {
   bool check(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles);
 
   // Whether it has lately sent a frame that a decoder cannot start on. Its other frames do not play either.
+  bool has_sibling_rate() const;  // as 60 for 59.94, which a slew of its sender's clock can pass for
   bool is_dependent() const { return frames_to_prove_ > 0; }
 
   // What that packet showed of the width of the one before it.

@@ -80,6 +80,20 @@ TEST(HandOver, KeepsLipSyncWhileThePhaseCreeps) {
   }
 }
 
+TEST(HandOver, KeepsThePlaceOfRoundedPictures) {
+  Studio old("", "29.97");
+  Studio successor("", "29.97");
+  old.both({.until = 9s});
+  const auto zero = static_cast<std::uint32_t>(epoch_ns(kBegin) / 1'000'000 * 90);
+  for (auto& [time, each] : old.arrivals) {
+    if (each.first != Studio::kVideo) continue;
+    wire::put32(&each.second[4], zero + (wire::get32(&each.second[4]) - zero + 45) / 90 * 90);
+  }
+  EXPECT_TRUE(rehearse(old, successor, 4s));
+  expect_play_alike(old, successor, 7s);
+  EXPECT_EQ(marked(successor.play(8s)), 0);
+}
+
 TEST(HandOver, LeavesASmallStepToBeJudgedByTheNextReports) {
   for (const Nanos step : {-1500us, 1500us}) {
     for (const Nanos begins : {1950ms, 2500ms, 5000ms}) {

@@ -336,8 +336,7 @@ TEST(ClockSteps, InARunLeaveAFreeRunningCameraInStep) {
   expect_nothing_wrong(studio.play(11s));
 }
 
-TEST(ClockSteps, KnownIssueInARunLeaveThePicturePlaying) {
-  const test::KnownIssue issue("black");
+TEST(ClockSteps, InARunLeaveThePicturePlaying) {
   Studio studio;
   send_settings(studio, run_of_steps(5, 375us, 120ms), std::nullopt);
   studio.play(2s);

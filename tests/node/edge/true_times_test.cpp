@@ -28,6 +28,15 @@ struct Drawn {
   bool picture_rounded = false;  // or for pictures alone
   double wander = 0;             // of the clock that stamps both, either way, once in 19 s
   double path_jitter = 300e-6;
+  double slew = 0;  // of that clock, from 4 s until 8 s
+  bool also_reports = false;
+  const char* source = "";  // more of its settings
+
+  // The sender stalls, sends one picture, drops so many of those that are waiting, and catches up.
+  double stalls_at = 0;
+  double stall = 0;
+  int dropped = 0;
+  bool numbers_dropped = true;  // it leaves out their sequence numbers
 
   struct Event {
     double at = 0;
@@ -57,7 +66,8 @@ constexpr double kLoud = 32'000;
 
 class Take : public Studio {
  public:
-  Take(const Drawn& drawn, std::uint64_t seed) : Studio("", drawn.rate), drawn_(drawn), draws_(seed) {
+  Take(const Drawn& drawn, std::uint64_t seed)
+      : Studio(drawn.source, drawn.rate), drawn_(drawn), draws_(seed) {
     packets_per_picture = 2;
     send_pictures();
     send_sound();
@@ -118,7 +128,7 @@ class Take : public Studio {
   // In samples. The promise is one by the timestamps, of which a picture's hides up to half a sample more.
   // Those of sound hide a drift until it has come to a whole one.
   double allowed(double time) const {
-    if (drawn_.evidence == Evidence::reports) return 3e-3 * kSampleRate;
+    if (drawn_.evidence == Evidence::reports || drawn_.also_reports) return 3e-3 * kSampleRate;
     return time < 1 && drawn_.sound_ppm != 0 ? 2 : 1.5;
   }
 
@@ -148,6 +158,7 @@ class Take : public Studio {
   std::uint32_t stamp(Essence essence, double time, double error) const {
     const bool is_sound = essence == Essence::audio;
     const double stepped = error + drawn_.wander * std::sin(time / 3) +
+                           drawn_.slew * std::clamp(time - 4, 0.0, 4.0) +
                            until(time, is_sound ? &Drawn::Event::sound_step : &Drawn::Event::picture_step);
     if (drawn_.evidence == Evidence::epoch)
       return scale_floor(epoch_ns(at(time + stepped)) + 1, clock_rate(essence), kNanosPerSecond);
@@ -165,12 +176,16 @@ class Take : public Studio {
     };
     PlantTime& last = last_arrivals_[essence];
     last = std::max(last, at(time + 2e-3 + std::abs(either_way(drawn_.path_jitter))));
+    const double catching_up = essence == Essence::video ? (time - drawn_.stalls_at) / 3 : 0.02;
+    if (drawn_.stall > 0 && time > drawn_.stalls_at)
+      last = std::max(last, at(drawn_.stalls_at + drawn_.stall + catching_up));
     if (std::ranges::none_of(drawn_.events, is_lost))
       arrivals.insert({last, {essence == Essence::video ? kVideo : kAudio, rtp_packet(header, payload)}});
   }
 
   void send_reports(Essence essence) {
-    for (int second = 0; drawn_.evidence == Evidence::reports && second < drawn_.seconds; second += 5) {
+    const bool reports = drawn_.evidence == Evidence::reports || drawn_.also_reports;
+    for (int second = 0; reports && second < drawn_.seconds; second += 5) {
       const double time = second + 0.01;
       const edge::SenderReport said{1, at(time + either_way(200e-6)).time_since_epoch(),
                                     stamp(essence, time, 0)};
@@ -182,8 +197,14 @@ class Take : public Studio {
 
   void send_pictures() {
     const wire::VideoPacker packer(sent_format, packets_per_picture);
+    std::int64_t dropped = 0;
     for (std::int64_t number = 0; picture_time(number) < drawn_.seconds; ++number) {
       const double time = picture_time(number);
+      if (picture_time(number - 1) > drawn_.stalls_at && dropped < drawn_.dropped) {
+        ++dropped;
+        continue;
+      }
+      const std::int64_t first = 2 * (number - (drawn_.numbers_dropped ? 0 : dropped));
       const bool is_rounded = drawn_.rounded || drawn_.picture_rounded;
       const std::uint32_t timestamp =
           stamp(Essence::video, time, is_rounded ? rounding(time) : either_way(drawn_.picture_jitter));
@@ -192,8 +213,7 @@ class Take : public Studio {
         Packet payload(wire::kMaxRtpBytes);
         payload.resize(packer.pack(part, picture, 0, payload.data()));
         post(Essence::video, time,
-             {packer.ends_field(part), 96, static_cast<std::uint16_t>(2 * number + part), timestamp, 1},
-             payload);
+             {packer.ends_field(part), 96, static_cast<std::uint16_t>(first + part), timestamp, 1}, payload);
       }
     }
     send_reports(Essence::video);
@@ -445,6 +465,17 @@ TEST(TrueTimes, OfASenderWhoseClockWandersWildly) {
   });
 }
 
+// Its picture is refused for a while as of another frame rate, and its sound's timestamps turn meanwhile.
+TEST(TrueTimes, OfAWanderingClockWhosePictureIsAway) {
+  for (const int seed : {33, 54, 113}) {
+    Dice dice(seed);
+    Drawn drawn{.rate = dice.rate(), .seconds = 30, .picture_phase = dice.between(0, 0.016)};
+    use_two_crystals(drawn, dice);
+    drawn.wander = dice.step(20e-6, 8e-3);
+    EXPECT_EQ(Take(drawn, seed).judge().wrong, 0) << seed;
+  }
+}
+
 // Until they first step, such timestamps are those of a genlocked picture, whose sound has its own crystal.
 TEST(TrueTimes, OfACameraWithNoGenlockPartNoFurtherThanItsPicturesAreRounded) {
   for (const double ppm : {-100, -40, 40, 100}) {
@@ -472,9 +503,105 @@ TEST(TrueTimes, OfACameraWhoseRoundedPicturesBeginLikeAFile) {
   });
 }
 
-TEST(TrueTimes, KnownIssueRoundedPicturesWithNoReportsPlayWithTheirSound) {
-  const test::KnownIssue issue("it is muted");
+TEST(TrueTimes, RoundedPicturesWithNoReportsPlayWithTheirSound) {
   EXPECT_EQ(Take({.rate = "29.97", .picture_rounded = true}, 1).judge().needless, 0) << "it is muted";
+}
+
+TEST(TrueTimes, OfAFileWithRoundedPicturesThatIsJoinedAnywhere) {
+  expect_true(exact_sound, [](Drawn& drawn, Dice& dice) {
+    drawn.rate = dice.between(0, 1) < 0.5 ? "29.97" : "59.94";
+    drawn.picture_rounded = true;
+  });
+}
+
+TEST(TrueTimes, OfACameraWhoseRoundedPicturesPassForAFileThatIsJoined) {
+  expect_true(only_truth, [](Drawn& drawn, Dice& dice) {
+    drawn.rate = dice.between(0, 1) < 0.5 ? "29.97" : "59.94";
+    drawn.picture_rounded = true;
+    drawn.picture_ppm = drawn.sound_ppm = dice.step(1e-6, 100e-6) * 1e6;
+  });
+}
+
+TEST(TrueTimes, OfACameraWithNoGenlockAndRoundedPicturesThatHasReportsOrAcceptsArrival) {
+  for (const double ppm : {-100, -40, 40, 100}) {
+    for (const bool reports : {true, false}) {
+      const Drawn drawn{.seconds = 70,
+                        .picture_ppm = ppm,
+                        .sound_ppm = ppm,
+                        .picture_rounded = true,
+                        .also_reports = reports,
+                        .source = reports ? "" : kByArrival};
+      const Outcome found = Take(drawn, 1).judge();
+      EXPECT_LE(found.muted, 10 + 7 * 5) << ppm << ", " << reports;  // at its start, and at each step
+      EXPECT_LT(found.worst, 1e-3 * kSampleRate + 2) << ppm << ", " << reports;
+      EXPECT_EQ(found.clicks, 0);
+    }
+  }
+}
+
+// Its drift cannot be seen until a timestamp is rounded another way.
+TEST(TrueTimes, OfRoundedPicturesThatAloneDriftAreMutedBeforeTheyPartFar) {
+  for (const double ppm : {-20, -10, -3, 3, 10, 20}) {
+    const Drawn drawn{.rate = "29.97",
+                      .seconds = 30,
+                      .picture_ppm = ppm,
+                      .picture_phase = 0.00102,
+                      .picture_rounded = true};
+    const Outcome found = Take(drawn, 1).judge();
+    EXPECT_LT(found.worst, 2) << ppm;
+  }
+}
+
+TEST(TrueTimes, WhyBlamesTheRoundingOfACameraThatItMutes) {
+  Take take({.seconds = 20, .picture_ppm = 100, .sound_ppm = 100, .picture_rounded = true}, 1);
+  EXPECT_GT(take.judge().needless, 0);
+  EXPECT_EQ(take.trouble(1).fault, InputFault::vague);
+}
+
+TEST(TrueTimes, AfterASlewOfTheSendersClock) {
+  expect_true(sound, [](Drawn& drawn, Dice& dice) {
+    drawn.slew = dice.either_way(2e-3, 8e-3);
+    drawn.settles = 10;
+  });
+}
+
+TEST(TrueTimes, ThroughAWildSlew) {
+  expect_true(only_truth, [](Drawn& drawn, Dice& dice) { drawn.slew = dice.step(3e-4, 0.09); });
+}
+
+TEST(TrueTimes, ThroughStepsOfAboutASample) {
+  expect_true(sound, [](Drawn& drawn, Dice& dice) {
+    use_two_crystals(drawn, dice);
+    for (const double at : {4, 7, 10, 13}) {
+      const double step = dice.either_way(15e-6, 45e-6);
+      drawn.events.push_back({at + dice.between(0, 1), step, step});
+    }
+  });
+}
+
+// One of these begins just as the node begins to measure arrivals afresh.
+TEST(TrueTimes, AfterAStallThatDropsPictures) {
+  for (int frame = 0; frame < 14; ++frame) {
+    for (const bool numbers : {false, true}) {
+      const Drawn drawn{.seconds = 6,
+                        .stalls_at = 2.01 + 0.04 * frame,
+                        .stall = 0.6,
+                        .dropped = 2,
+                        .numbers_dropped = numbers,
+                        .settles = 4.5};
+      const Outcome found = Take(drawn, 1).judge();
+      EXPECT_EQ(found.wrong + found.needless, 0) << frame << ", " << numbers;
+    }
+  }
+}
+
+TEST(TrueTimes, AfterASlewThatPassesForAnotherFrameRate) {
+  for (const double slew : {-1.1e-3, -1e-3, 1e-3, 1.1e-3}) {
+    for (const char* rate : {"25", "29.97"}) {
+      const Outcome found = Take({.rate = rate, .seconds = 14, .slew = slew, .settles = 12}, 1).judge();
+      EXPECT_EQ(found.wrong + found.needless, 0) << slew << " at " << rate << ", by " << found.worst;
+    }
+  }
 }
 
 TEST(TrueTimes, AClockThatWandersFastKeepsLipSync) {

@@ -1,0 +1,32 @@
+// Places pictures whose timestamps are rounded to the nearest millisecond, as a file's are.
+#pragma once
+
+#include <algorithm>
+
+#include "node/edge/times.h"
+
+namespace fabric::edge {
+
+// At 29.97 or 59.94 frames/s the rounding takes thirty values or more in a second, which span nearly a
+// millisecond. So the pictures' true phase lies in the middle of their timestamps' leads over their count.
+struct RoundedStamps {
+  Nanos least{0};
+  Nanos most{0};
+
+  // A file's first picture is at 0, which needs no rounding.
+  static RoundedStamps from(std::uint32_t first_timestamp) {
+    return first_timestamp == 0 ? RoundedStamps{-kRounding / 2, kRounding / 2} : RoundedStamps{};
+  }
+
+  // Returns whether rounding still explains them all.
+  bool add(Nanos count, Nanos lead) {
+    least = std::min(least, lead);
+    most = std::max(most, lead);
+    return (count + lead) % kRounding == 0ns && most - least < kRounding + 1us;
+  }
+
+  Nanos phase() const { return (least + most) / 2; }
+  bool is_within_a_sample() const { return (kRounding - (most - least)) / 2 < 17us; }
+};
+
+}  // namespace fabric::edge
