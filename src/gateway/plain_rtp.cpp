@@ -5,6 +5,7 @@
 
 #include "base/wire/codec.h"
 #include "base/wire/video.h"
+#include "gateway/times.h"
 #include "host/runtime/udp_socket.h"
 
 namespace fabric::gateway {
@@ -84,6 +85,11 @@ class RtpWriter final : public Sink {
   }
 
   void put_picture(FrameNumber number, const Frame& picture) override {
+    // Pictures are dropped after a stall, when their arrival cannot tell the node that from a step of the
+    // timestamps. So their numbers are left out, as those of sound are.
+    const std::int64_t dropped = number - std::exchange(next_picture_, number + 1);
+    if (dropped > 0 && dropped <= kLongestHold / frame_period(format_.rate))
+      video_->skip(dropped * (packer_ ? packer_->packet_count() : 1));
     if (encoder_) {
       encode(*encoder_, *picture, encoded_++,
              [&](AVPacket& packet) { send_coded(number, Bytes(packet.data, packet.size)); });
@@ -163,6 +169,7 @@ class RtpWriter final : public Sink {
   std::vector<std::pair<Format, std::unique_ptr<RtpSender>>> audio_;
   Coder encoder_;
   std::int64_t encoded_ = 0;
+  FrameNumber next_picture_;
   std::unique_ptr<wire::VideoPacker> packer_;
   std::vector<std::uint8_t> groups_;
 };

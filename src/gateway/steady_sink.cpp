@@ -37,15 +37,34 @@ SteadySink::SteadySink(std::unique_ptr<Sink> sink, const Format& picture, std::v
       sound_(channels_.size()),
       trail_(kLongestHold / frame_period(rate_)) {}
 
-void SteadySink::note_input(Stream& stream, FrameNumber frame) {
-  stream.idle = 0;
+// Returns whether it ends a filling. That has stayed behind, and must now catch up.
+bool SteadySink::note_input(Stream& stream, FrameNumber frame) {
   stream.trail = trail_ = now_() - frame;
+  return std::exchange(stream.idle, 0) > patience();
+}
+
+std::int64_t SteadySink::patience() const { return kFillAfter / frame_period(rate_) + 1; }
+
+// At once, or it would never catch up.
+std::int64_t SteadySink::most_filled() const { return kLongestHold / frame_period(rate_) + 1; }
+
+void SteadySink::fill_pictures(FrameNumber until) {
+  if (pictures_.next < until.value - most_filled()) pictures_.next = until.value;
+  while (pictures_.next < until.value) sink_->put_picture(FrameNumber{pictures_.next++}, black_);
+}
+
+void SteadySink::fill_sound(std::size_t level, SampleNumber end) {
+  Stream& stream = sound_[level];
+  if (stream.next < first_sample(frame_of(end, rate_) - most_filled(), rate_).value) stream.next = end.value;
+  if (stream.next >= end.value) return;
+  const SampleNumber first{std::exchange(stream.next, end.value)};
+  sink_->put_sound(level, first, std::vector<float>((end - first) * channels_[level]));
 }
 
 // What comes for a time that has been filled is too late, unless the plant's time has gone back.
 void SteadySink::put_picture(FrameNumber number, const Frame& picture) {
   const std::lock_guard lock(pictures_.mutex);
-  note_input(pictures_, number);
+  if (note_input(pictures_, number)) fill_pictures(number);
   sends_black_ = false;
   if (number.value < pictures_.next && pictures_.next - number.value < kFarJump / frame_period(rate_)) return;
   pictures_.next = number.value + 1;
@@ -55,7 +74,7 @@ void SteadySink::put_picture(FrameNumber number, const Frame& picture) {
 void SteadySink::put_sound(std::size_t level, SampleNumber first, std::span<const float> sound) {
   Stream& stream = sound_[level];
   const std::lock_guard lock(stream.mutex);
-  note_input(stream, frame_of(first, rate_));
+  if (note_input(stream, frame_of(first, rate_))) fill_sound(level, first);
   const auto samples = static_cast<std::int64_t>(sound.size() / channels_[level]);
   std::int64_t filled = std::max<std::int64_t>(stream.next - first.value, 0);
   if (filled > kFarJump / 1s * kSampleRate) filled = 0;
@@ -67,31 +86,21 @@ void SteadySink::put_sound(std::size_t level, SampleNumber first, std::span<cons
 // Silence is counted in calls and not in time, since after a stall of this process the input is only waiting
 // to be read. The filling stays that far behind, so an input that comes back on time loses nothing.
 std::optional<FrameNumber> SteadySink::fill_until(Stream& stream) const {
-  const std::int64_t patience = kFillAfter / frame_period(rate_) + 1;
-  if (++stream.idle <= patience) return std::nullopt;
-  return now_() - (stream.trail.value_or(trail_) + patience - 1);
+  if (++stream.idle <= patience()) return std::nullopt;
+  return now_() - (stream.trail.value_or(trail_) + patience() - 1);
 }
 
 void SteadySink::fill() {
-  const std::int64_t most = kLongestHold / frame_period(rate_) + 1;  // at once, or it would never catch up
   for (std::size_t level = 0; level < sound_.size(); ++level) {
-    Stream& stream = sound_[level];
-    const std::lock_guard lock(stream.mutex);
-    const auto until = fill_until(stream);
-    if (!until) continue;
-    const std::int64_t end = first_sample(*until, rate_).value;
-    if (stream.next < first_sample(*until - most, rate_).value) stream.next = end;
-    if (stream.next >= end) continue;
-    const SampleNumber first{std::exchange(stream.next, end)};
-    sink_->put_sound(level, first, std::vector<float>((end - first.value) * channels_[level]));
+    const std::lock_guard lock(sound_[level].mutex);
+    if (const auto until = fill_until(sound_[level])) fill_sound(level, first_sample(*until, rate_));
   }
   // Pictures that are still being coded have not stopped, and must not hold up the sound.
   const std::unique_lock lock(pictures_.mutex, std::try_to_lock);
   const auto until = lock && black_ ? fill_until(pictures_) : std::nullopt;
   if (!until) return;
   sends_black_ = true;
-  if (pictures_.next < until->value - most) pictures_.next = until->value;
-  while (pictures_.next < until->value) sink_->put_picture(FrameNumber{pictures_.next++}, black_);
+  fill_pictures(*until);
 }
 
 }  // namespace fabric::gateway

@@ -31,7 +31,11 @@ class SteadySink final : public Sink {
     std::optional<std::int64_t> trail;  // by how many frames that was behind the host's
   };
 
-  void note_input(Stream& stream, FrameNumber frame);
+  bool note_input(Stream& stream, FrameNumber frame);
+  std::int64_t patience() const;  // in frames, as is the next
+  std::int64_t most_filled() const;
+  void fill_pictures(FrameNumber until);
+  void fill_sound(std::size_t level, SampleNumber end);
   std::optional<FrameNumber> fill_until(Stream& stream) const;
 
   std::unique_ptr<Sink> sink_;

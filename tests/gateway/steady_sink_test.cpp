@@ -69,6 +69,8 @@ TEST_F(Steady, AnOutageIsFilledAsItGoesAndCostsNoneOfTheInput) {
   EXPECT_FALSE(sink.sends_black());
   EXPECT_EQ(real_pictures(), 100);
   EXPECT_EQ(sent.loud, 100 * kSteadySamples);
+  EXPECT_EQ(sent.pictures.size(), 200) << "none is lacking where the input returns";
+  EXPECT_EQ(sent.sound_gaps, 0);
 }
 
 TEST_F(Steady, ItSendsBeforeAnyInputHasCome) {
