@@ -97,4 +97,7 @@ In simulation at 25 frames/s, a take 160 ms or more before the end left the othe
 The log's partial cancel would spare them, but it acts only with a node setting, and does nothing when it is near. A take that only a node could order against the end, with "cut if it still plays this", would close the last gap, at the price of a new rule in every node.
 Of 30 takes 46 to 75 ms before the end, 4 were cut, and were back 80 to 280 ms after it. On a full link, `then` came 520 ms after the end. When its source died 1.4 s before, the disconnection came 1,120 ms after, nearly all of it the second that a take has before it fails.
 
-The check's own scripts for these twelve pass on real processes, once each. Its other three finds are in [the known issues](../docs/known-issues.md#with-no-test): a take's `from` after a fallback, a gap in an SRT output, and black as a node restarts.
+Later, the leader was made to cancel an end whose `then` is reported absent, so the disconnection comes within 200 ms. A dead node is not known to be so for 4 s, and a shorter guess would cut to black from a sound source.
+A restore first aired the backup's route and left the booking to put it right. It now applies the backup's bookings to its routes beforehand.
+
+The check's own scripts for these twelve pass on real processes, once each. Its other three finds are in [the page on fallbacks](fallback.md#an-independent-check).

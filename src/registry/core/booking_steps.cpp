@@ -5,6 +5,7 @@
 #include "control/digest.h"
 #include "registry/planning/booking_terms.h"
 #include "registry/planning/rights.h"
+#include "registry/planning/sources.h"
 #include "registry/state/restored.h"
 
 namespace fabric::registry {
@@ -203,9 +204,23 @@ bool BookingSteps::would_displace(int place) const {
   return false;
 }
 
+// Such a take would keep the booked source on air until it had failed, a second after the end.
+bool BookingSteps::end_awaits_absent_source(int place) const {
+  const DestinationId destination = hold_.routes[place].destination;
+  if (!has_sent_end(place) || destination == kNoDestination) return false;
+  const Timeline& timeline = context_.state.timeline(destination);
+  const auto own = std::ranges::find(timeline.takes, digest(booking.routes(place).end().salvo()), &Take::key);
+  if (own == timeline.takes.end() || own->immediate || own->closing) return false;
+  return std::ranges::any_of(own->flows, [&](FlowId flow) {
+    return is_flow(flow) && !context_.plant.flows[whole_flow(flow)].spare &&
+           !absence(context_, whole_flow(flow)).empty();
+  });
+}
+
 std::optional<std::string> BookingSteps::salvo_to_cancel() const {
   for (int place = 0; place < booking.routes_size(); ++place) {
     const pb::Booking::Route& route = booking.routes(place);
+    if (end_awaits_absent_source(place)) return route.end().salvo();
     if (now_ < hold_.end()) {
       if (would_displace(place)) return route.end().salvo();
     } else if (route.start().state() == Step::SENT) {

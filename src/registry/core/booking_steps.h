@@ -51,6 +51,7 @@ class BookingSteps {
   void follow(BookedEdge edge, int place);
   void follow_end_cut(int place, const SalvoResult& salvo, const RouteResult& cut);
   bool would_displace(int place) const;
+  bool end_awaits_absent_source(int place) const;
   std::optional<RouteRequest> sequel_to_end(int place) const;
   bool is_being_restored(DestinationId destination) const;
   bool is_to_release(int place, std::size_t level) const;

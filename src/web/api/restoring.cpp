@@ -6,6 +6,7 @@
 #include "plant/bookable.h"
 #include "plant/describe.h"
 #include "registry/admission/admission.h"
+#include "registry/planning/booking_terms.h"
 
 namespace fabric::api {
 namespace {
@@ -28,6 +29,7 @@ class Restoring {
     for (const RouteRequest& route : backup.routes)
       overlay(restored_.try_emplace(route.destination, held.routes[route.destination]).first->second,
               route.flows);
+    if (backup.rest.bookings) follow_bookings(*backup.rest.bookings, now);
     if (backup.rest.settings) find_changing_spares(*backup.rest.settings);
   }
 
@@ -134,6 +136,46 @@ class Restoring {
       if (flows.contains(flow)) return flow;
     }
     return std::nullopt;
+  }
+
+  // The backup's own bookings say what was to be switched since it was made. They would put its routes right,
+  // but only after those had been on air.
+  void follow_bookings(registry::Bookings& bookings, PlantTime now) {
+    for (auto& [name, booking] : bookings) {
+      if (registry::end_of(*booking) <= now) booking = take_off(*booking, now);
+    }
+    for (const auto& [name, booking] : bookings) {
+      if (registry::start_of(*booking) <= now && now < registry::end_of(*booking)) keep_on_air(*booking);
+    }
+  }
+
+  registry::BookingPtr take_off(pb::Booking booking, PlantTime now) {
+    for (pb::Booking::Route& named : *booking.mutable_routes()) {
+      const RouteRequest booked = registry::find_route(plant_, named);
+      const auto route = restored_.find(booked.destination);
+      if (route == restored_.end() || named.start().state() != pb::Booking::Step::CUT) continue;
+      const Route after = registry::route_after(plant_, booked, booking.then()).flows;
+      for (std::size_t level = 0; level < after.size(); ++level) {
+        if (!is_flow(booked.flows[level]) || route->second[level] != booked.flows[level]) continue;
+        route->second[level] = after[level];
+        named.mutable_end()->set_state(pb::Booking::Step::LEFT);
+        named.mutable_end()->set_time(epoch_ns(now));
+        named.mutable_end()->set_reason("it was over before a restore, which did not put it back");
+      }
+    }
+    return std::make_shared<const pb::Booking>(std::move(booking));
+  }
+
+  void keep_on_air(const pb::Booking& booking) {
+    for (const pb::Booking::Route& named : booking.routes()) {
+      const RouteRequest booked = registry::find_route(plant_, named);
+      const auto route = restored_.find(booked.destination);
+      if (route == restored_.end() || registry::is_final(named.start())) continue;
+      for (std::size_t level = 0; level < booked.flows.size(); ++level) {
+        if (held_.routes[booked.destination][level] == booked.flows[level])
+          route->second[level] = booked.flows[level];
+      }
+    }
   }
 
   SettingName input_of(FlowId flow) const {

@@ -9,6 +9,7 @@
 #include "control/digest.h"
 #include "registry/planning/context.h"
 #include "tests/registry/core/narrow.h"
+#include "web/api/restoring.h"
 
 namespace fabric::test {
 namespace {
@@ -102,6 +103,24 @@ class Bookings : public testing::Test, public Narrow {
       registry(id).start_epoch(time, &backup, [](bool) {});
     });
     run(6s);
+  }
+
+  // As the API does it. Returns all that the destination plays meanwhile.
+  std::set<std::string> watch_restore(const registry::Restored& rest, const std::string& destination) {
+    api::Backup backup{.rest = rest};
+    for (const DestinationId id : present(plant.destinations)) backup.routes.push_back({id, rest.routes[id]});
+    registry::Salvaged held;
+    on(leader(), [&, id = leader()](LocalTime time) { held = registry(id).held_routes(time); });
+    run(5ms);
+    api::lay_backup_over(plant, held, *status(leader()), Paths(plant), false, backup);
+    on(leader(),
+       [&, id = leader()](LocalTime time) { registry(id).start_epoch(time, &backup.rest, [](bool) {}); });
+    std::set<std::string> played;
+    for (int look = 0; look < 300; ++look) {
+      run(20ms);
+      played.insert(playing(destination));
+    }
+    return played;
   }
 
  private:
@@ -402,6 +421,35 @@ TEST_F(Bookings, ItEndsPromptlyIfWhatFollowsDiesAtTheLastMoment) {
   const BookedStep step = first_route("match").end();
   EXPECT_THAT(step.reason(), HasSubstr("disconnected"));
   RecordProperty("late_ms", static_cast<int>((step.time() - epoch_ns(end)) / 1'000'000));
+}
+
+TEST_F(Bookings, ItEndsWithinAFewFramesIfWhatFollowsIsSeenToFailAtTheLastMoment) {
+  empty_the_link();
+  const PlantTime end = in(5s);
+  accepted(booking("match", {route("mon1", "cam1")}, std::nullopt, end, "first"));
+  run_to(end - 1400ms);
+  Fault loss{.kind = FaultKind::essence_loss, .start = sim.now(), .targets = {process("in1")}};
+  loss.flows = route("mon1", "first").flows;
+  sim.inject(loss);
+  run_to(end + 2s);
+  EXPECT_EQ(playing("mon1"), "-");
+  const BookedStep step = first_route("match").end();
+  EXPECT_THAT(step.reason(), HasSubstr("absent"));
+  EXPECT_LE((step.time() - epoch_ns(end)) / 1'000'000, 200);
+}
+
+TEST_F(Bookings, ARestoreNeitherInterruptsOneNorAirsOneThatHasEnded) {
+  const PlantTime start = in(4s);
+  accepted(booking("match", {route("mon1", "cam1")}, start, start + 15s, "first"));
+  const registry::Restored before = back_up();
+  run_to(start + 2s);
+  EXPECT_THAT(watch_restore(before, "mon1"), testing::ElementsAre("cam1"));
+  EXPECT_EQ(seen("match").stage, BookingStage::started);
+  const registry::Restored during = back_up();
+  run_to(start + 17s);
+  EXPECT_THAT(watch_restore(during, "mon1"), testing::ElementsAre("first"));
+  EXPECT_EQ(seen("match").stage, BookingStage::ended);
+  EXPECT_THAT(seen("match").trouble, IsEmpty());
 }
 
 TEST_F(Bookings, ARestoreKeepsOneOnAirAndOnRecord) {
