@@ -54,5 +54,5 @@ So a process that is given an older record than it had, with a token that it kne
 
 ## What is left
 
-Processes keep the list only in memory, so a revocation is still lost if every one that knew of it has restarted. A refused lock or undo, or a take that only the leader knows to refuse, still uses up its id.
+Processes keep the list only in memory, so a revocation is still lost if every one that knew of it has restarted. A refused undo, or a take or lock that only the leader knows to refuse, still uses up its id.
 A process with the plant's certificate can still send a take with no caller, and so with no limits.

@@ -78,7 +78,7 @@ void RequestTracker::submit(SalvoRequest request, SalvoCallback done) {
   }
   apply_limits(request);
   if (!request.dry_run && !context_.state.history().knows(digest(request.id))) {
-    if (request.span || !is_beyond_limits(request))
+    if (request.span || !(is_beyond_limits(request) || is_lock_beyond_limits(context_, request)))
       return wait_for_entry(std::move(request), false, std::move(done));
     done = leave_id_free(request, std::move(done));
     if (!context_.state.history().knows(digest(request.id)))

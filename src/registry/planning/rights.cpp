@@ -129,7 +129,7 @@ std::string check_saved(const Context& context, const pb::User& user, std::strin
   return not_allowed(user, fmt::format("change \"{}\", which {} saved", name, user_of(saved->who())));
 }
 
-std::string check_whole(const Context& context, const pb::User* user, const SalvoRequest& request) {
+std::string check_limits(const Context& context, const pb::User* user, const SalvoRequest& request) {
   const Verb verb = verb_of(request.intent);
   if (std::string refusal = check_user(context, user, verb); !refusal.empty()) return refusal;
   if (request.override_locks && !may_override(*user)) return not_allowed(*user, "override a lock");
@@ -145,6 +145,12 @@ std::string check_whole(const Context& context, const pb::User* user, const Salv
   for (const RouteRequest& route : request.routes) {
     if (std::string refusal = check_route(context, *user, route, false); !refusal.empty()) return refusal;
   }
+  return {};
+}
+
+std::string check_whole(const Context& context, const pb::User* user, const SalvoRequest& request) {
+  if (std::string refusal = check_limits(context, user, request); !refusal.empty()) return refusal;
+  const Verb verb = verb_of(request.intent);
   if (verb == Verb::lock) return check_reach_of_lock(context, *user, request);
   return verb == Verb::save || verb == Verb::erase ? check_saved(context, *user, subject_of(request.intent))
                                                    : "";
@@ -174,6 +180,13 @@ std::shared_ptr<const SalvoRequest> within_rights(const Context& context,
     route.asked.clear();
   }
   return std::make_shared<const SalvoRequest>(std::move(allowed));
+}
+
+bool is_lock_beyond_limits(const Context& context, const SalvoRequest& request) {
+  const Verb verb = verb_of(request.intent);
+  if ((verb != Verb::lock && verb != Verb::unlock) || request.caller.is_anyone()) return false;
+  const pb::User* user = user_behind(context, request.caller);
+  return user != nullptr && !check_limits(context, user, request).empty();
 }
 
 bool bears_on_rights(const SalvoResult& proposed, const SalvoRequest& request) {

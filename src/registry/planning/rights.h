@@ -14,6 +14,9 @@ const pb::User* user_behind(const Context& context, const Caller& caller);
 std::shared_ptr<const SalvoRequest> within_rights(const Context& context,
                                                   std::shared_ptr<const SalvoRequest> request);
 
+// Whether it is a lock or unlock that its sender's limits forbid, whatever is routed or scheduled.
+bool is_lock_beyond_limits(const Context& context, const SalvoRequest& request);
+
 // Whether that entry, which is on its way, must be applied before the request can be judged.
 bool bears_on_rights(const SalvoResult& proposed, const SalvoRequest& request);
 

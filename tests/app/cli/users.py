@@ -207,6 +207,13 @@ class Users(unittest.TestCase):
         self.assertIn("sam may not switch", self.fabric("sam", 4, *take))
         self.fabric("ada", 0, *take)
 
+    def test_so_does_a_refused_lock(self) -> None:
+        lock = ("lock", "mon1", "--reason", "on air", "--id", "guard")
+        for _ in range(2):
+            self.assertIn("sam may not switch", self.fabric("sam", 4, *lock))
+        self.fabric("ada", 0, *lock)
+        self.fabric("ada", 0, "unlock", "mon1")
+
     def test_a_revocation_reaches_every_process_and_outlasts_a_restore(self) -> None:
         backup = self.folder / "backup.json"
         self.fabric("admin", 0, "backup", str(backup))
