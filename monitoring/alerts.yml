@@ -39,18 +39,18 @@ groups:
           description: "Run `fabric status`, then `fabric why DESTINATION`."
       - alert: FabricOutputOnFallback
         expr: >-
-          max by (job) (fabric_status_destinations{status="fallback"}
-          and on (job, instance) fabric_status_confirmed == 1) > 0
+          max by (job, destination) (fabric_destination_in_trouble{status="fallback"}
+          and on (job, instance) fabric_status_confirmed == 1)
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} destinations play a fallback, since their source has failed."
-          description: "Run `fabric status --status fallback`, then `fabric why DESTINATION`."
+          summary: "{{ $labels.destination }} plays a fallback, since its source has failed."
+          description: "Run `fabric why {{ $labels.destination }}`."
       - alert: FabricSourceContent
-        expr: max by (job) (fabric_status_content_alarms) > 0
+        expr: max by (job, source, level, alarm) (fabric_source_content_alarm)
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} flows are silent, black or frozen."
-          description: "They come so from their senders, which `fabric status --check` names. If that is meant, set the source's `alarms`."
+          summary: "The {{ $labels.level }} of {{ $labels.source }} is {{ $labels.alarm }}."
+          description: "It comes so from its sender. If that is meant, set the source's `alarms`."
       - alert: FabricTakesFailed
         expr: >-
           max by (job) (sum by (job, instance) (fabric_status_destinations{status="failed"} or fabric_status_failed_third_parties)

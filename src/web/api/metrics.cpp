@@ -134,12 +134,10 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
     if (const Presence presence = status.source(id); presence != Presence::present)
       out.sample(1, fmt::format(",source={},status=\"{}\"", quote(plant.sources[id].name), word(presence)));
   }
-  std::uint64_t content_alarms = 0;
   out.begin("source_content_alarm", "gauge");
   for (FlowId id = 0; status.has_content_faults() && id < plant.flows.size(); ++id) {
     const ContentFault fault = content_fault(status, id);
     if (fault == ContentFault::none) continue;
-    ++content_alarms;
     out.sample(1, fmt::format(R"(,source={},level="{}",alarm="{}")", quote(plant.source_of(id).name),
                               plant.flows[id].level, name_of(fault)));
   }
@@ -163,7 +161,6 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
   out.tally("status_live_destinations", "protection", kProtectionWords, by_protection);
   out.gauge("status_lost_frames", lost_frames);
   out.gauge("status_lost_twins", lost_twins);
-  out.gauge("status_content_alarms", content_alarms);
   out.gauge("status_failed_third_parties",
             std::ranges::count_if(status.third_parties(), &ThirdParty::failed));
   out.gauge("status_overbooked_links", status.contents().overbooked->size());
