@@ -12,6 +12,9 @@ std::optional<PlantTime> read_date(const TimeZone& zone, std::string text) {
   if (text.size() < kDay || text[4] != '-') return std::nullopt;
   if (text.size() == kDay) text += " 00:00";
   if (text[kDay] == 'T') text[kDay] = ' ';
+  if (text.size() > kDay + 2 && text[kDay + 2] == ':') text.insert(kDay + 1, "0");  // as in 9:00
+  // The parser takes a leap second for the start of the next minute, and plant time has none.
+  if (text.size() > kMinute && text.substr(kMinute).starts_with(":60")) return std::nullopt;
   for (const char* pattern : {"%Y-%m-%d %H:%M%Ez", "%Y-%m-%d %H:%M:%E*S%Ez"}) {
     if (const auto time = zone.parse(pattern, text)) return time;
   }

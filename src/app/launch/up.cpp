@@ -170,12 +170,18 @@ class Supervisor {
     write_listing();
     fs::remove(early_listing_path(options_));
     const std::string logs = options_.dir / "logs";
-    const std::string console = layout_.url(*plant_, plant_->replicas[0], credentials_ || dials_) + '/';
-    herald_.news(
-        "playing",
-        fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}",
-                    options_.region.empty() ? plant_->name : options_.region, listing_.size(), logs, console),
-        {{"name", plant_->name}, {"processes", listing_.size()}, {"logs", logs}, {"console", console}});
+    std::string text =
+        fmt::format("{} is playing, with {} processes here. Logs are in {}",
+                    options_.region.empty() ? plant_->name : options_.region, listing_.size(), logs);
+    boost::json::object facts{{"name", plant_->name}, {"processes", listing_.size()}, {"logs", logs}};
+    // A venue reaches the plant only over its links, which carry no web pages.
+    if (!dials_) {
+      const std::string console =
+          layout_.url(*plant_, plant_->replicas[0], static_cast<bool>(credentials_)) + '/';
+      text += "\nConsole: " + console;
+      facts["console"] = console;
+    }
+    herald_.news("playing", text, facts);
   }
 
   void watch(double seconds) {
