@@ -13,7 +13,7 @@ It still reports those sources as present. Otherwise a take just after a new pla
 
 **Cost.** A node with a new or failed disk is silent while the registry is out of reach. So is one that dies within the write.
 
-**Still open.** A disk that comes back sound, but with an older copy, plays that delay until the registry answers. The node cannot tell this from a true copy.
+**Still open.** A disk that comes back sound, but with an older copy, plays that delay while the registry is out of reach. With the registry in reach, it did not play in the test. The node cannot tell this from a true copy.
 Silence at every start without the registry would close it, but would take every source's sound off air in the commoner case.
 
 **Tests.** `nmos_node.AudioDelays`, whose last case is the open one.

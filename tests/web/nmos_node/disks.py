@@ -129,6 +129,16 @@ class AudioDelays(FailingDisk, WithFeed):
             self.assertEqual(self.heard_from_a_new_run(), {None})
         self.assertIn(600, self.delays())
 
+    def test_an_old_copy_never_plays_while_the_registry_is_in_reach(self) -> None:
+        old = self.copy.read_bytes()
+        self.set_delay(1200)
+        self.wait_for_copy(1200)
+        self.copy.write_bytes(old)
+        delays = self.delays()
+        self.start_again("in")
+        self.assertNotIn(600, set(itertools.islice(delays, 6000)))
+        self.assertIn(1200, self.delays())
+
     @known_issue("the old delay plays")
     def test_known_issue_a_disk_that_comes_back_with_an_old_copy(self) -> None:
         old = self.copy.read_bytes()
