@@ -71,14 +71,19 @@ void Paths::set_drained(ProcessId process, bool drained) {
   via_hops_.clear();
 }
 
+void Paths::note_timing(bool is_for_control) {
+  ++(is_for_control ? control_changes_ : version_);
+  if (!is_for_control) ++timing_changes_;
+}
+
 void Paths::set_figures(std::size_t way, const WayFigures& figures) {
   if (std::exchange(measured_.ways[way], figures) == figures) return;
-  ++(is_for_control(way / 2) ? control_changes_ : version_);
+  note_timing(is_for_control(way / 2));
 }
 
 void Paths::set_lean(ProcessId node, Lean lean) {
   if (std::exchange(measured_.leans[node], lean) == lean) return;
-  ++(plant_->processes[node].role == Role::registry ? control_changes_ : version_);
+  note_timing(plant_->processes[node].role == Role::registry);
 }
 
 void Paths::set_measurements(const Measurements& all) {

@@ -88,6 +88,7 @@ class Paths {
   // So it leaves out replicas and links for control alone: losing a replica must cost the media nothing.
   std::uint64_t version() const { return version_; }
   std::uint64_t control_version() const { return version_ + control_changes_; }  // which counts those too
+  std::uint64_t shape_version() const { return version_ - timing_changes_; }     // which leaves out timing
 
   ProcessId origin(FlowId flow) const { return origins_[whole_flow(flow)].node; }
 
@@ -127,6 +128,7 @@ class Paths {
     bool via : 1;
   };
 
+  void note_timing(bool is_for_control);
   Toward& toward(ProcessId node, Plane plane) const;
   bool usable(LinkId link, Plane plane) const { return usable_[link].has(plane); }
   Hops search(ProcessId origin, Plane plane, const std::vector<ProcessId>& avoided) const;
@@ -146,6 +148,7 @@ class Paths {
   std::vector<ProcessId> shunned_;
   std::uint64_t version_ = 0;
   std::uint64_t control_changes_ = 0;
+  std::uint64_t timing_changes_ = 0;
   std::vector<Origin> origins_;                               // by flow
   mutable std::vector<Toward> toward_;                        // by node and plane
   mutable std::unordered_map<std::uint64_t, Hops> via_hops_;  // by flow and plane

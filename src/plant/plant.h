@@ -100,6 +100,8 @@ struct Link {
   // Where `a` reaches `b`, as "NAME:PORT", if `a` has no address that `b` could send to first.
   std::string dial = {};
 
+  bool metered = false;  // its traffic is paid for, so it carries no flow that nobody has asked for
+
   bool operator==(const Link&) const = default;
 };
 

@@ -120,6 +120,7 @@ Link read_link(const Fields& entry, const Plant& plant, SeededDraws draws) {
             .max_asymmetry = entry.duration("max_asymmetry", 0s, 1s, 1us),
             .asymmetry_stated = entry.has("max_asymmetry"),
             .ptp_aware = entry.flag("ptp_aware", true)};
+  link.metered = entry.flag("metered", entry.has("dial"));
   Direction a_to_b = read_direction(entry, "a_to_b");
   Direction b_to_a = read_direction(entry, "b_to_a");
   const Nanos asymmetry = entry.text("asymmetry", "") == "random" ? draw_within(draws, link.max_asymmetry)
@@ -226,7 +227,7 @@ void allow_link_keys(const Fields& entry) {
                     "plane",        "media",     "capacity", "mtu",    "max_asymmetry",
                     "asymmetry",    "ptp_aware", "delay",    "jitter", "loss",
                     "reorder",      "clump",     "latency",  "a_to_b", "b_to_a",
-                    "hidden_delay", "dial",      "encrypt"});
+                    "hidden_delay", "dial",      "encrypt",  "metered"});
   if (entry.has("mesh") && (entry.has("a") || entry.has("b")))
     entry.fail("mesh", "give either mesh, or a and b");
 }

@@ -1,18 +1,27 @@
 #include "registry/planning/standby.h"
 
-#include "control/digest.h"
-#include "plant/timing.h"
 #include "registry/planning/context.h"
 
 namespace fabric::registry {
 namespace {
 
 // Standby flows are not reserved, so they refuse no take. The rest is for a take and its backfill while they
-// are being shed.
-constexpr double kFullest = 0.7;
+// are being shed. Those that nobody named leave more.
+constexpr double kFullestIfNamed = 0.7;
+constexpr double kFullest = 0.5;
 
-// Every path to a destination passes one of these. A drained router has nobody to keep a flow for.
-std::set<ProcessId> last_routers(const Context& context) {
+// Unless they were named, their links must carry this share of them already, which bounds their cost in CPU
+// time. It is lower once they flow, so that they do not come and go with every salvo.
+constexpr double kCarriedToStart = 0.6;
+constexpr double kCarriedToGoOn = 0.5;
+constexpr int kFewestFlows = 32;  // among fewer, a take or two would swing that share
+
+// They may have caused the trouble that stopped them, and it would then come back with them.
+constexpr Nanos kRestAfterStrain = 10s;
+constexpr Nanos kRestAfterLoss = 60s;
+
+// A drained router has nobody to keep a flow for.
+std::vector<ProcessId> last_routers(const Context& context) {
   const Plant& plant = context.plant;
   std::set<ProcessId> routers;
   for (const Process& process : plant.processes) {
@@ -22,65 +31,64 @@ std::set<ProcessId> last_routers(const Context& context) {
         routers.insert(port.peer);
     }
   }
-  return routers;
+  return {routers.begin(), routers.end()};
 }
 
-// Of parallel routers, a flow uses only those that its id picks.
-std::vector<ProcessId> routers_in_use(const Paths& paths, const Plant& plant, const std::set<ProcessId>& ends,
-                                      FlowId flow, Plane plane) {
-  std::vector<ProcessId> used;
-  for (ProcessId at : ends) {
-    while (std::ranges::count(used, at) == 0) {
-      const auto upstream = paths.upstream(at, flow, plane);
-      if (!upstream) break;
-      used.push_back(at);
-      at = plant.processes[at].ports[*upstream].peer;
-    }
-  }
-  return used;
+Nanos rest_for_trouble(const Context& context, LinkId id) {
+  const Paths& paths = context.transit.paths();
+  const auto is_congested = [](const WayFigures& way) { return way.rate > 0 || way.loss() >= kDoubtfulLoss; };
+  if (std::ranges::any_of(std::span(paths.measurements().ways).subspan(2 * std::size_t{id}, 2), is_congested))
+    return kRestAfterLoss;
+  const Link& link = context.plant.links[id];
+  return std::max(paths.strain(link.a), paths.strain(link.b)) > Strain::none ? kRestAfterStrain : 0ns;
 }
 
 }  // namespace
 
-void Standby::make_lists(const Context& context) {
-  const Plant& plant = context.plant;
-  const Paths& paths = context.transit.paths();
-  for (auto& [id, router] : routers_) router = {.flowing = router.flowing};
-  loads_.assign(plant.links.size(), 0);
-  const std::set<ProcessId> ends = last_routers(context);
-  for (FlowId flow = 0; flow < plant.flows.size(); ++flow) {
-    const std::vector<ProcessId>& asked = plant.source_of(flow).standby;
-    for (const Plane plane : kPlanes) {
-      if (asked.empty()) break;
-      std::set<LinkId> crossed;
-      for (const ProcessId id : routers_in_use(paths, plant, ends, flow, plane)) {
-        if (std::ranges::count(asked, id) == 0) continue;
-        Router& router = routers_[id];
-        plane == Plane::red ? router.list.add_red(flow) : router.list.add_blue(flow);
-        for (const Port& port : paths.path(id, flow, plane)) {
-          if (std::ranges::count(router.links, port.link) == 0) router.links.push_back(port.link);
-          if (crossed.insert(port.link).second) loads_[port.link] += trunk_bit_rate(plant.flows[flow].format);
-        }
-      }
-    }
+// Returns whether there are new lists.
+bool Standby::follow_paths(Context& context) {
+  const std::pair version(context.transit.paths().shape_version(), context.state.drains()->revision);
+  if (!draft_ && std::exchange(followed_, version) != version)
+    draft_.emplace(context.plant, last_routers(context));
+  auto lists = draft_ ? draft_->advance(context.plant, context.transit.paths()) : std::nullopt;
+  if (!lists) return false;
+  draft_.reset();
+  named_ = lists->named;
+  loads_ = std::move(lists->loads);
+  for (auto& [id, router] : routers_) router.list = {};
+  for (auto& [id, list] : lists->of_router) routers_[id].list = std::move(list);
+  return true;
+}
+
+bool Standby::has_room(Context& context, const Router& router) const {
+  return std::ranges::all_of(router.list.links, [&](LinkId link) {
+    return static_cast<double>(context.reservations.admission().load(link) + loads_[link]) <=
+           (named_ ? kFullestIfNamed : kFullest) * static_cast<double>(context.plant.links[link].capacity);
+  });
+}
+
+bool Standby::is_cheap(Context& context, Router& router) const {
+  if (router.list.flows.red_size() + router.list.flows.blue_size() < kFewestFlows) return false;
+  std::int64_t all = 0;
+  std::int64_t carried = 0;
+  for (const LinkId link : router.list.links) {
+    all += loads_[link];
+    carried += std::min(context.reservations.admission().load(link), loads_[link]);
+    if (const Nanos rest = rest_for_trouble(context, link); rest > 0ns)
+      router.rests_until = std::max(router.rests_until, context.steady() + rest);
   }
-  for (auto& [id, router] : routers_)
-    router.list.set_digest(router.links.empty() ? 0 : digest(router.list.SerializeAsString()) | 1U);
+  return context.steady() >= router.rests_until &&
+         static_cast<double>(carried) >=
+             (router.has_room ? kCarriedToGoOn : kCarriedToStart) * static_cast<double>(all);
 }
 
 void Standby::poll(Context& context) {
-  const std::pair version(context.transit.paths().version(), context.state.drains()->revision);
-  const bool remade = std::exchange(followed_, version) != version;
-  if (remade) make_lists(context);
+  const bool remade = follow_paths(context);
   if (routers_.empty()) return;
-  Admission& admission = context.reservations.admission();
-  if (remade) admission.is_standing_by = std::bind_front(&Standby::is_flowing, this);
-  const auto has_room = [&](LinkId link) {
-    return static_cast<double>(admission.load(link) + loads_[link]) <=
-           kFullest * static_cast<double>(context.plant.links[link].capacity);
-  };
+  if (remade) context.reservations.admission().is_standing_by = std::bind_front(&Standby::is_flowing, this);
   for (auto& [id, router] : routers_) {
-    const bool room = std::ranges::all_of(router.links, has_room);
+    const bool room = (named_ || is_cheap(context, router)) && has_room(context, router);
+    router.may_hold_list = router.may_hold_list || room || named_;
     if (std::exchange(router.has_room, room) != room || remade) send(context, id, router);
   }
 }
@@ -93,9 +101,9 @@ void Standby::on_report(Context& context, ProcessId router, std::uint64_t flowin
 
 void Standby::send(Context& context, ProcessId id, const Router& router) {
   if (!context.log->leading() || (router.has_room && router.flowing == router.wanted())) return;
-  if (router.flowing == 0 && router.links.empty()) return;
+  if (router.flowing == 0 && (router.list.links.empty() || !router.may_hold_list)) return;
   pb::Control message;
-  *message.mutable_standby() = router.has_room ? router.list : pb::Standby();
+  *message.mutable_standby() = router.has_room ? router.list.flows : pb::Standby();
   context.channel.send(id, message);
 }
 
@@ -104,7 +112,7 @@ bool Standby::is_flowing(ProcessId router, FlowId flow, Plane plane) const {
   if (found == routers_.end() || found->second.flowing == 0 ||
       found->second.flowing != found->second.wanted())
     return false;
-  const pb::Standby& list = found->second.list;
+  const pb::Standby& list = found->second.list.flows;
   return std::ranges::binary_search(plane == Plane::red ? list.red() : list.blue(), flow);
 }
 

@@ -1,14 +1,9 @@
-// Keeps standby sources flowing to their routers, while the links on the way have capacity to spare.
-//
-// It is off unless a source has `standby` in the plant file. It takes the trip to the source out of a cold
-// take, but spends wide-area capacity on media that nobody watches. Turn it on for sources that must cut
-// quickly and are seldom on air. See journal/standby.md.
+// Keeps standby flows going to their routers, while the links on the way have capacity to spare. That takes
+// the trip to the source out of a cold take. See journal/standby.md.
 #pragma once
 
-#include <map>
-
-#include "control/control.pb.h"
-#include "plant/paths.h"
+#include "control/steady.h"
+#include "registry/planning/standby_lists.h"
 
 namespace fabric::registry {
 
@@ -17,7 +12,10 @@ struct Context;
 // Every replica works out the same lists. The leader sends them, and each router says which it has flowing.
 class Standby {
  public:
-  void take_edition() { followed_.reset(); }
+  void take_edition() {
+    followed_.reset();
+    draft_.reset();
+  }
   void poll(Context& context);
   void on_report(Context& context, ProcessId router, std::uint64_t flowing);
 
@@ -25,19 +23,23 @@ class Standby {
 
  private:
   struct Router {
-    pb::Standby list;  // sorted
-    std::vector<LinkId> links;
+    StandbyList list;
     bool has_room = false;
+    bool may_hold_list = false;  // it reports none while some of the flows are stopped
+    SteadyTime rests_until;
     std::uint64_t flowing = 0;
 
-    std::uint64_t wanted() const { return has_room ? list.digest() : 0; }
+    std::uint64_t wanted() const { return has_room ? list.flows.digest() : 0; }
   };
 
-  void make_lists(const Context& context);
+  bool follow_paths(Context& context);
+  bool has_room(Context& context, const Router& router) const;
+  bool is_cheap(Context& context, Router& router) const;
   static void send(Context& context, ProcessId id, const Router& router);
 
-  std::optional<std::pair<std::uint64_t, std::uint64_t>>
-      followed_;  // the version of the paths, and of the drains
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> followed_;  // the versions of paths and of drains
+  std::optional<StandbyDraft> draft_;
+  bool named_ = false;
   std::map<ProcessId, Router> routers_;
   std::vector<std::int64_t> loads_;  // by link, in bits a second
 };

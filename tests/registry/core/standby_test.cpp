@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "tests/registry/core/rig.h"
@@ -68,6 +69,75 @@ TEST_F(StandbySources, FlowAgainAfterTheirRouterRestarts) {
   run(6s);
   EXPECT_EQ(pictures_at_hub(), 2);
   EXPECT_LT(time_take("mon1", "ready1"), 32ms);
+}
+
+// No source names a standby. Of 40 far ones, the first `watched` are routed.
+class FarSources : public Rig {
+ public:
+  explicit FarSources(int watched, std::string_view long_link = R"(capacity = "1Gbit/s")")
+      : Rig("", fmt::format(R"(
+          house_rate = 50
+          formats.small = {{ width = 32, height = 18 }}
+          defaults.source = {{ video = "small", node = "in" }}
+          defaults.destination = {{ video = "small", link_offset = "200ms", plane = "red" }}
+          defaults.link = {{ plane = "red" }}
+          registry = [{{ name = "reg{{1..3}}" }}]
+          router = [{{ name = "{{venue,hub,room}}" }}]
+          node = [{{ name = "{{in,out}}" }}]
+          link = [{{ a = "{{reg1,reg2,reg3,out,hub}}", b = "room" }}, {{ a = "venue", b = "in" }},
+                  {{ a = "hub", b = "venue", delay = "20ms", {} }}]
+          destination = [{{ name = "mon{{1..40}}", node = "out" }}]
+          source = [{{ name = "cam{{1..40}}" }}])",
+                            long_link)) {
+    start();
+    watch(watched);
+  }
+
+  void watch(int cameras) {
+    SalvoRequest request{.id = std::to_string(cameras)};
+    for (int i = 1; i <= 40; ++i)
+      request.routes.push_back(route(fmt::format("mon{}", i), fmt::format("cam{}", std::min(i, cameras))));
+    submit(request);
+    run(3s);
+  }
+
+  std::int64_t pictures_at(const std::string& router) {
+    const std::uint64_t before = counter(process(router), "packets_received");
+    run(1s);
+    return std::llround(static_cast<double>(counter(process(router), "packets_received") - before) / 50);
+  }
+};
+
+TEST(StandbyByDefault, TheRestOfALinksFlowsWaitJustPastItWhileMostAreWatched) {
+  FarSources rig(30);
+  EXPECT_EQ(rig.pictures_at("hub"), 40);
+  EXPECT_EQ(rig.pictures_at("room"), 30);
+  const Answer cold = rig.submit({.id = "cold", .routes = {rig.route("mon40", "cam40")}});
+  EXPECT_LT(cold->time - cold->asked, 32ms);
+  rig.run(1s);
+  EXPECT_EQ(rig.playing("mon40"), "cam40");
+  EXPECT_FALSE(rig.lookup("cold")->routes[0].rescheduled);
+  rig.watch(10);
+  EXPECT_EQ(rig.pictures_at("hub"), 10);
+}
+
+TEST(StandbyByDefault, NoneCrossesALinkThatIsMeteredOrShortOfRoom) {
+  EXPECT_EQ(FarSources(30, "metered = true").pictures_at("hub"), 30);
+  EXPECT_EQ(FarSources(30, R"(capacity = "40Mbit/s")").pictures_at("hub"), 30);
+}
+
+TEST(StandbyByDefault, ItStopsForAWhileWhenAProcessOnTheWayFallsBehind) {
+  FarSources rig(30);
+  for (int i = 0; i < 40; ++i) {
+    rig.sim.set_paused(rig.process("venue"), true);
+    rig.run(25ms);
+    rig.sim.set_paused(rig.process("venue"), false);
+    rig.run(20us);
+  }
+  rig.run(6s);
+  EXPECT_EQ(rig.pictures_at("hub"), 30);
+  rig.run(70s);
+  EXPECT_EQ(rig.pictures_at("hub"), 40);
 }
 
 }  // namespace
