@@ -31,6 +31,20 @@ Strain worst_strain(const Plant& plant, const Paths& paths, std::span<const Link
   return worst;
 }
 
+// The worst strain on the hosts that `path` passes and `other` does not.
+Strain strain_apart(const Plant& plant, const Paths& paths, std::span<const Port> path,
+                    std::span<const Port> other) {
+  const auto host_of = [&](const Port& port) -> const std::string& {
+    return plant.processes[port.peer].host;
+  };
+  Strain worst = Strain::none;
+  for (const Port& port : path) {
+    if (paths.strain(port.peer) > worst && std::ranges::count(other, host_of(port), host_of) == 0)
+      worst = paths.strain(port.peer);
+  }
+  return worst;
+}
+
 }  // namespace
 
 // Only media that comes says how late it is. A silence may be anything.
@@ -86,9 +100,9 @@ void Feeds::follow_paths(PlantTime now) {
   }
 }
 
-// One plane that is clear of overload covers for the other. If neither is, it keeps the quicker, as every
-// other node does, so that the routers on the way are spared the other too. While they are full, nothing
-// comes back, and new flows fare as the old did.
+// One plane that is clear of overload covers for the other. If neither is, it keeps the one that goes round a
+// starved host, or else the quicker, as every other node does, so that the routers on the way are spared the
+// other too. While they are full, nothing comes back, and new flows fare as the old did.
 void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
   Held& held = held_[index];
   const bool congested = congestion_.has(held.flow);
@@ -103,15 +117,22 @@ void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
   const bool lasting =
       congested || strain >= (held.shed || (fresh && sheds_) ? Strain::full : Strain::overloaded);
   if (!held.shed && (lasting || staggered)) {
-    const auto drawback = [&](Plane plane, const std::vector<Port>& path) {
+    const std::array apart{strain_apart(*plant_, paths_, red, blue),
+                           strain_apart(*plant_, paths_, blue, red)};
+    const std::array transit{live_transit(*plant_, held.flow, red), live_transit(*plant_, held.flow, blue)};
+    // A take's frame may count on the quicker plane, so where that is held up it gets both.
+    if (!lasting && apart[transit[0] <= transit[1] ? 0 : 1] > Strain::none) return;
+    const bool either_will_do = 2 * std::ranges::max(transit) <= held.shortest_offset;
+    const auto drawback = [&](Plane plane) {
+      const auto by = static_cast<std::size_t>(plane);
       const bool stopped =
           strain < Strain::overloaded &&
           overdue_by(index, plane, now) > overdue_by(index, other_than(plane), now) + kStopped;
       const bool silent = !fresh && !is_overloaded() && (stopped || !delivers(index, plane, now));
       return std::tuple(trust_.is_losing(now, plant_->flows[held.flow].node, plane), silent,
-                        live_transit(*plant_, held.flow, path));
+                        either_will_do ? apart[by] : Strain::none, transit[by]);
     };
-    const Plane kept = drawback(Plane::red, red) <= drawback(Plane::blue, blue) ? Plane::red : Plane::blue;
+    const Plane kept = drawback(Plane::red) <= drawback(Plane::blue) ? Plane::red : Plane::blue;
     // With so little slack, a wait for a slot passes for a queue before a plane that has stopped is behind.
     // So the one to keep must first bring more.
     const auto& delivered = lines_[index].delivered;

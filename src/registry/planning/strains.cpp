@@ -15,7 +15,13 @@ std::optional<ProcessId> saturated_on_way(Context& context, DestinationId id, Fl
   if (!fetch || fetch->hops == 0) return std::nullopt;
   const Paths& paths = context.transit.paths();
   const Destination& destination = context.plant.destinations[id];
-  const auto has_no_room = [&](ProcessId process) { return paths.strain(process) >= Strain::saturated; };
+  // One that is swamped though the plant leaves its CPUs idle is held up by others, and fewer flows would not
+  // help it.
+  const auto has_no_room = [&](ProcessId process) {
+    const Strain strain = paths.strain(process);
+    return strain == Strain::saturated ||
+           (strain == Strain::swamped && context.evidence.of(process).cpu_share > kBusyShare);
+  };
   const ProcessId node = context.node_for(destination);
   if (has_no_room(node)) return node;
   std::optional<ProcessId> found;
