@@ -141,8 +141,10 @@ LocalTime Raft::suspected_from() const {
   if (role_ != Role::follower || !leader_ || following_.awaits_until || graced_ || unproven_ ||
       now_ - term_began_ < kLeastReign)
     return LocalTime::max();
-  const std::optional<LocalTime>& heard = peers_.at(*leader_).heard;
-  return heard ? *heard + timing_.hurried : LocalTime::max();
+  const Peer& leader = peers_.at(*leader_);
+  // What held this replica up may have held up the leader too, so only the time that it listened counts.
+  const Nanos missed = pulse_.time_missed() - leader.missed_by_then;
+  return leader.heard ? *leader.heard + missed + timing_.hurried : LocalTime::max();
 }
 
 bool Raft::is_loyal_against(const pb::Canvass& canvass) const {

@@ -14,23 +14,31 @@ constexpr std::size_t kLargestMessage = 16U << 20U;
 
 }  // namespace
 
+// Every host has a long stall now and then, which says little of the next. A request waits those out only if
+// leaders keep having them, since the lead would otherwise go round and round.
 Timing Pulse::timing(LocalTime now) {
   age_silences(now);
-  return {declared_, trip_, 2 * std::ranges::max(silences_), 2 * std::ranges::max(own_stalls_)};
+  const Nanos stall = 2 * std::ranges::max(silences_);
+  const Nanos any = std::max(stall, 2 * std::ranges::max(own_stalls_));
+  const bool recurs = long_stalls_[0] + long_stalls_[1] > 1;
+  return {declared_, trip_, stall, recurs ? any : std::min(any, Timing::kBriefStall)};
 }
 
 void Pulse::age_silences(LocalTime now) {
   if (now < period_ends_) return;
   silences_ = {0ns, silences_[0]};
   own_stalls_ = {0ns, own_stalls_[0]};
+  long_stalls_ = {0, long_stalls_[0]};
   period_ends_ = now + kSilencePeriod;
 }
 
 // A silence that no patience would have outlasted was a failure, and says nothing of the weather.
-void Pulse::note_silence(LocalTime now, Nanos silence) {
+void Pulse::note_silence(LocalTime now, Nanos silence, Nanos missed) {
   age_silences(now);
   const Nanos stall = silence - heartbeat();
-  if (stall <= Timing::kMostStall) silences_[0] = std::max(silences_[0], stall);
+  if (stall > Timing::kMostStall) return;
+  silences_[0] = std::max(silences_[0], stall);
+  if (stall - missed > Timing::kBriefStall) ++long_stalls_[0];
 }
 
 // It follows the quickest answers, and takes 22 slow ones to double.
@@ -57,6 +65,7 @@ void Pulse::note_delay(LocalTime now, Nanos delay) {
 // leader's host is likely to have the same weather, and may be this one.
 void Pulse::note_late_wake(LocalTime now, Nanos lateness) {
   const Nanos stall = lateness + std::min(lateness, heartbeat() / 2);
+  time_missed_ += lateness;
   note_delay(now, stall);
   age_silences(now);
   if (stall <= Timing::kMostStall) own_stalls_[0] = std::max(own_stalls_[0], stall);

@@ -14,8 +14,8 @@ class Pulse {
   void declare(Nanos trip) { declared_ = trip_ = trip; }
   Timing timing(LocalTime now);
 
-  // A leader was heard again after this long.
-  void note_silence(LocalTime now, Nanos silence);
+  // A leader was heard again after this long, of which this replica was itself held up for `missed`.
+  void note_silence(LocalTime now, Nanos silence, Nanos missed);
 
   // One of our messages was answered after this long, which may include the wait for a heartbeat.
   void note_answer(Nanos after);
@@ -27,6 +27,7 @@ class Pulse {
   // This replica was held up for this long, by its host or its disk.
   void note_delay(LocalTime now, Nanos delay);
   void note_late_wake(LocalTime now, Nanos lateness);
+  Nanos time_missed() const { return time_missed_; }  // in all its late wake-ups
 
   // How long those delays would hold up a request that came at a random moment.
   Nanos drag(LocalTime now) const;
@@ -43,7 +44,9 @@ class Pulse {
   Nanos trip_{};
   std::array<Nanos, 2> silences_{};    // the longest of this period, and of the one before
   std::array<Nanos, 2> own_stalls_{};  // likewise
+  std::array<int, 2> long_stalls_{};   // how many a leader had that were not brief
   LocalTime period_ends_;
+  Nanos time_missed_{};
   Nanos per_byte_{};
   Nanos drag_{};
   LocalTime dragged_;

@@ -118,8 +118,10 @@ bool Raft::admit(Peer& from, const pb::Message& message) {
   if (new_epoch_ && (!same_epoch || !new_epoch_->announced)) return false;
   note_joined(from);
   if (same_epoch && message.term() > term()) enter_term({message.epoch(), message.term()});
-  if (from.led && from.heard) pulse_.note_silence(now_, now_ - *from.heard);
+  if (from.led && from.heard)
+    pulse_.note_silence(now_, now_ - *from.heard, pulse_.time_missed() - from.missed_by_then);
   from.heard = now_;
+  from.missed_by_then = pulse_.time_missed();
   from.led = message.has_append();
   from.hung_up = false;
   if (same_epoch && message.stamp() > from.stamp) {

@@ -105,7 +105,8 @@ class Raft final : public Log {
     Stamp stamp = 0;  // the latest that it sent
     Stamp echo = 0;   // the latest of ours that it answered, as our leader or follower
     std::optional<LocalTime> heard;
-    bool led = false;  // as of then
+    Nanos missed_by_then{0};  // Pulse::time_missed
+    bool led = false;         // as of then
     bool hung_up = false;
     bool unproven = true;
     bool damaged = false;

@@ -12,12 +12,14 @@ struct Timing {
   // comes without warning. Any longer than the most, and nodes would lose their leases before an election.
   static constexpr Nanos kLeastStall = 50ms;
   static constexpr Nanos kMostStall = 200ms;
+  // About what an election costs, with its writes. A request gains nothing by waiting out a longer stall.
+  static constexpr Nanos kBriefStall = 30ms;
 
   // The heartbeat follows the declared round trip alone, so that every replica expects the same.
-  constexpr Timing(Nanos declared_trip, Nanos trip, Nanos stall, Nanos own_stall = 0ns)
+  constexpr Timing(Nanos declared_trip, Nanos trip, Nanos stall, Nanos waited_out = 0ns)
       : heartbeat(std::max<Nanos>(10ms, declared_trip / 4)),
         election(std::clamp(stall, kLeastStall, kMostStall) + heartbeat + trip),
-        hurried(std::min(election, heartbeat + std::max({2 * trip, stall, own_stall}))),
+        hurried(std::min(election, heartbeat + std::max(2 * trip, waited_out))),
         retry(heartbeat + 2 * trip),
         resign(2 * election + retry + heartbeat),
         read(400ms + 10 * trip),
@@ -26,7 +28,7 @@ struct Timing {
   Nanos heartbeat;
   Nanos election;  // a follower refuses pre-votes for this long after hearing its leader, and then stands
   // The same while a request waits. An election takes three round trips, so it is worth holding once the
-  // leader has been away for about as long, unless stalls that end by themselves have lately been as long.
+  // leader has been away for about as long, unless its stall is likely to end: see Pulse::timing.
   Nanos hurried;
   Nanos retry;             // between rounds of pre-votes, and between one in line and the next
   Nanos resign;            // a leader that no majority answers steps down

@@ -187,6 +187,32 @@ TEST(Raft, AFrozenLeaderIsReplacedWithinAFewRoundTripsIfARequestWaits) {
   EXPECT_LE(worst, 60ms);
 }
 
+// A stall of the whole machine, and one of a follower alone, say little of the next leader that falls silent.
+TEST(Raft, StrayStallsDoNotMakeARequestWaitLongForAFrozenLeader) {
+  Cluster cluster(1);
+  const Replica leader = cluster.await_leader();
+  cluster.run(kLeastReign);
+  for (Replica id = 0; id < 3; ++id) cluster.pause(id, 45ms);
+  load(cluster, 500ms);
+  cluster.pause(next(leader), 70ms);
+  load(cluster, 500ms);
+  ASSERT_EQ(cluster.leader(), leader);
+  await_leader_at_all(cluster);
+  cluster.stop(leader);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.leader().has_value(); }, 70ms));
+}
+
+TEST(Raft, LeadersThatKeepStallingAreWaitedFor) {
+  Cluster cluster(1);
+  cluster.await_leader();
+  await_leader_at_all(cluster);
+  for (int round = 0; round < 100; ++round) {
+    cluster.run(700ms);
+    cluster.pause(cluster.await_leader(), 60ms);
+  }
+  EXPECT_LE(cluster.leaderships - 1, 2);
+}
+
 // Every host pauses for 5 to 30 ms about every 10 s, for ten minutes. The first pauses come without warning.
 TEST(Raft, WeatherSeldomCausesAnElectionThoughRequestsAlwaysWait) {
   Cluster cluster(1);
