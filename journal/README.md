@@ -13,6 +13,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Trunks, joins and backfill](trunks.md)
 - [Backfill from far venues](far-backfill.md)
 - [Where the time goes, with twins](where-the-time-goes-3.md)
+- [Where the time goes in 0.9.0](where-the-time-goes-4.md)
 - [Cold takes on narrow lines](narrow-lines.md)
 - [Regions on separate machines](regions-on-machines.md)
 - [Slots, in place of one tick for the plant](slots.md), with [`slots`](../experiments/slots)
@@ -26,6 +27,7 @@ Each page records a design decision: the problem, the options with their figures
 - [A process keeps its ports](kept-ports.md)
 - [Channel maps](channel-maps.md)
 - [Crossing the features in the seeded search](crossing-features.md)
+- [Tracing the search's charges on status and healing](tracing-the-search.md)
 - [Sound without a proof of one sample](wider-bounds.md)
 - [Big flows in the kernel](kernel-forwarding.md)
 - [Big pictures on every core](shards.md), with [`router-per-shard`](../experiments/router-per-shard)

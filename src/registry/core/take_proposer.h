@@ -43,7 +43,8 @@ class TakeProposer {
   bool forces_absent_source(const SalvoRequest& request, const Plan& plan);
   bool can_open(const SalvoRequest& request, const Plan& plan);
   bool is_better_open(const Plan& plan) const;
-  bool may_pass_cue(const Plan& plan) const;
+  PlantTime last_cue(const Plan& plan, PlantTime until) const;
+  bool keep_behind_cues(const SalvoRequest& request, Plan& plan);
   void propose_open(const ForwardedRequest& forwarded, Plan plan);
   bool should_arm(const SalvoRequest& request, const Plan& plan);
 
