@@ -19,6 +19,17 @@ constexpr Nanos kAftermath = 100ms;
 // A link that falls silent this soon after a frame's end may not have shown a step within the frame.
 constexpr Nanos kTooSoonToShow = 2 * kShortestBlip;
 
+// With this many records, the quick repeats of those that tell of no slip would overflow a link under this
+// capacity. Its losses would hold up slips, and cause more testimony (journal/narrow-lines.md).
+constexpr std::size_t kCrowd = 128;
+constexpr std::int64_t kRoomForACrowd = 100'000'000;
+
+bool only_repeats(const Testimony& known, const Testimony& next) {
+  return known.open && next.open && (known.slipped | next.slipped) == 0 && known.blind == next.blind;
+}
+
+auto key_of(const Testimony& testimony) { return std::pair(testimony.witness, testimony.episode); }
+
 }  // namespace
 
 void ClockPartitions::take_edition(const Plant& plant) {
@@ -42,12 +53,19 @@ void ClockPartitions::take_edition(const Plant& plant) {
 void ClockPartitions::hear(LocalTime now, PlantTime time, const Testimony& testimony,
                            std::optional<PortId> port) {
   if (testimony.witness >= plant_->processes.size()) return;
-  auto known = std::ranges::find_if(records_, [&](const Record& record) {
-    return record.testimony.witness == testimony.witness && record.testimony.episode == testimony.episode;
-  });
-  if (known == records_.end()) {
+  const auto has_narrow_link = [&] {
+    return std::ranges::any_of(plant_->processes[self_].ports, [&](const Port& each) {
+      return plant_->links[each.link].capacity < kRoomForACrowd;
+    });
+  };
+  auto known = std::ranges::lower_bound(records_, key_of(testimony), {},
+                                        [](const Record& record) { return key_of(record.testimony); });
+  if (known == records_.end() || key_of(known->testimony) != key_of(testimony)) {
     known = records_.emplace(known);
-  } else if (static_cast<std::int16_t>(testimony.serial - known->testimony.serial) <= 0) {
+  } else if (static_cast<std::int16_t>(testimony.serial - known->testimony.serial) <= 0 ||
+             (!port && records_.size() > kCrowd && has_narrow_link() &&
+              only_repeats(known->testimony, testimony) &&
+              abs(now - known->heard) < kTestimonyPeriod * 3 / 4)) {
     return;
   }
   // A link that can see again says nothing of the frames from while it could not.
@@ -59,6 +77,8 @@ void ClockPartitions::hear(LocalTime now, PlantTime time, const Testimony& testi
             port,
             known->once_blind | cleared,
             cleared != 0 ? time : known->cleared};
+  any_unsent_ = true;
+  any_slipped_ |= testimony.slipped != 0;
   asked_.reset();
 }
 
@@ -69,13 +89,16 @@ bool ClockPartitions::may_repeat(LocalTime now, const Record& record) const {
 
 // A witness does not repeat what it has closed, and a blip can come and go while a link is cut.
 bool ClockPartitions::relay(LocalTime now, std::span<Neighbour> neighbours) {
-  const bool any = std::ranges::any_of(records_, &Record::unsent);
+  const bool any = std::exchange(any_unsent_, false);
   for (PortId port = 0; port < neighbours.size(); ++port) {
     const std::optional<LocalTime> lost_after = neighbours[port].take_loss();
     if (!any && !lost_after) continue;
+    const bool overflows = records_.size() > kCrowd &&
+                           plant_->links[plant_->processes[self_].ports[port].link].capacity < kRoomForACrowd;
     Testimonies message;
     for (const Record& record : records_) {
-      const bool lost = lost_after && record.heard >= *lost_after && may_repeat(now, record);
+      const bool lost = lost_after && record.heard >= *lost_after && may_repeat(now, record) &&
+                        (!overflows || record.testimony.slipped != 0);
       if (!(record.unsent || lost) || record.port == port) continue;
       Testimony& sent = message.held[message.count++] = record.testimony;
       if (!record.unsent) sent.age = std::min(sent.age + abs(now - record.heard), kOldestSlip);
@@ -83,15 +106,18 @@ bool ClockPartitions::relay(LocalTime now, std::span<Neighbour> neighbours) {
     }
     if (message.count > 0) neighbours[port].testify(message);
   }
+  if (!any) return false;
   for (Record& record : records_) record.unsent = false;
-  return any;
+  return true;
 }
 
 void ClockPartitions::expire(LocalTime now, PlantTime time) {
   std::erase_if(records_, [&](const Record& record) {
     return record.until != PlantTime::max() && abs(now - record.heard) > memory_;
   });
+  any_slipped_ = false;
   for (Record& record : records_) {
+    any_slipped_ |= record.testimony.slipped != 0;
     if (record.until != PlantTime::max() || abs(now - record.heard) > kLease)
       record.until = std::min(record.until, time + record.testimony.size);
   }
@@ -106,6 +132,7 @@ bool ClockPartitions::hears_of_silence() const {
 
 template <class Counts>
 std::optional<Nanos> ClockPartitions::least_slip(Counts counts) const {
+  if (!any_slipped_) return std::nullopt;
   std::optional<Nanos> least;
   for (const Record& record : records_) {
     if (counts(record)) least = std::min(least.value_or(kLargestSlip), record.testimony.size);
@@ -135,7 +162,7 @@ bool ClockPartitions::has_stepped(ProcessId clock, PlantTime since, PlantTime ti
 }
 
 bool ClockPartitions::heard_lately(LocalTime since, PlantTime end) const {
-  return !SABOTAGED("clock-skips-confirmation") &&
+  return any_slipped_ && !SABOTAGED("clock-skips-confirmation") &&
          std::ranges::any_of(records_, [&](const Record& record) { return record.is_news(since, end); });
 }
 

@@ -95,7 +95,11 @@ class ClockPartitions {
   std::vector<Nanos> ways_;               // by process, at a node with destinations
   std::array<std::vector<int>, 2> hops_;  // likewise, in each plane
   Nanos memory_{0};
-  std::vector<Record> records_;
+  std::vector<Record> records_;  // by witness and episode
+
+  // Every wake-up asks, and hundreds of links can fall silent at once.
+  bool any_unsent_ = false;
+  bool any_slipped_ = false;
 
   // The frame last asked about, and by process whether it was then astray.
   mutable std::optional<std::pair<PlantTime, PlantTime>> asked_;

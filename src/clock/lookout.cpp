@@ -38,15 +38,23 @@ std::vector<Testimony> Lookout::review(LocalTime now, const SlewedClock& slewed_
   std::vector<Testimony> due;
   for (Post& post : posts_) {
     const StepDetector& step_detector = neighbours[post.port].step_detector();
-    if (const auto [from, until] = step_detector.outage(); std::exchange(post.told_until, until) != until) {
+    // A blunt link shows no step even when it is heard. Its losses would be told to the whole plant, over
+    // links like it, and cause more.
+    const bool guards = !step_detector.blunt();
+    const LocalTime heard = step_detector.on_time_at();
+    // The far end may have stalled too, and confirmation is held back after a gap anyway.
+    const bool stalled = !post.testimony && heard < gap.second && gap.first - heard <= post.patience;
+    const bool silent = guards && abs(now - (stalled ? gap.second : heard)) > post.patience;
+    // A silence that is still open speaks for the outages in it. All after its first are told as one, at its
+    // end.
+    const auto [began, until] = step_detector.outage();
+    const bool has_told = post.testimony && slewed_clock.plant_time(post.told_until) > post.testimony->from;
+    if (const LocalTime from = has_told ? std::min(began, post.told_until) : began;
+        !(has_told && silent) && std::exchange(post.told_until, until) != until && guards) {
       Testimony& outage = due.emplace_back(silence(post, slewed_clock.plant_time(from)));
       outage.open = false;
       outage.lasted = std::min<std::int64_t>(abs(until - from) / kLastedUnit + 1, UINT8_MAX);
     }
-    const LocalTime heard = step_detector.on_time_at();
-    // The far end may have stalled too, and confirmation is held back after a gap anyway.
-    const bool stalled = !post.testimony && heard < gap.second && gap.first - heard <= post.patience;
-    const bool silent = !step_detector.blunt() && abs(now - (stalled ? gap.second : heard)) > post.patience;
     if (!post.testimony) {
       if (!silent) continue;
       post.testimony = silence(post, heard == LocalTime{} ? PlantTime{} : slewed_clock.plant_time(heard));

@@ -1,6 +1,7 @@
 // Clocks that step together, steps that come back, doubts that outlive their witness, and long links.
 #include <fmt/format.h>
 
+#include "plant/load.h"
 #include "tests/clock/plants.h"
 
 namespace fabric::test {
@@ -65,6 +66,37 @@ TEST(ClockPartitions, AVenueThatStepsWhileItsOtherPlaneIsDeadNeverLeaks) {
   expect_clean(network.run(2s));
   step_all(network, {"west", "west-red"}, 30us);
   expect_recovery(network);
+}
+
+TEST(ClockPartitions, InACrowdOnlySlipsAndChangesAreRepeatedQuicklyOverANarrowLink) {
+  const Plant plant = parse_plant(R"(
+    registry = [{ name = "r" }]
+    router = [{ name = "hub" }]
+    node = [{ name = "n" }]
+    link = [{ a = "{r,n}", b = "hub", capacity = "20Mbit/s" }])");
+  const ProcessId self = plant.process_ids.at("n");
+  const clock::Ranking ranking(plant);
+  clock::ClockPartitions partitions(plant, self, ranking);
+  LocalTime now{1s};
+  clock::Testimony own{.witness = self, .blind = 1};
+  const auto is_sent_after = [&](Nanos pause) {
+    ++own.serial;
+    partitions.hear(now += pause, {}, own, std::nullopt);
+    return partitions.relay(now, {});
+  };
+  EXPECT_TRUE(is_sent_after(0ms));
+  EXPECT_TRUE(is_sent_after(4ms));
+
+  for (std::uint32_t episode = 1; episode < 600; ++episode)
+    partitions.hear(now, {}, {.witness = self, .episode = episode, .silent = true}, 0);
+  partitions.relay(now, {});
+  EXPECT_FALSE(is_sent_after(4ms));
+  EXPECT_TRUE(is_sent_after(clock::kTestimonyPeriod));
+  own.blind = 3;
+  EXPECT_TRUE(is_sent_after(4ms));
+  own.slipped = 1;
+  EXPECT_TRUE(is_sent_after(4ms));
+  EXPECT_TRUE(is_sent_after(4ms));
 }
 
 TEST(ClockPartitions, LarkspursVenuesStepWithoutALeakOrAMuteElsewhere) {
