@@ -1,1 +1,2 @@
-fabric_library(signal fabric_media fabric_plant)
+find_package(ZLIB REQUIRED)
+fabric_library(signal fabric_media fabric_plant ZLIB::ZLIB)

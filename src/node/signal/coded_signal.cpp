@@ -1,8 +1,9 @@
 #include "node/signal/coded_signal.h"
 
+#include <zlib.h>
+
 #include <algorithm>
 #include <bit>
-#include <boost/crc.hpp>
 #include <cstring>
 
 #include "base/wire/endian.h"
@@ -128,9 +129,8 @@ std::vector<std::uint8_t> segment_headers(const Format& format) {
   add({kPictureHeader, 26, length >> 16, length, 0, 0, format.width,
        format.height / (format.interlaced ? 2 : 1), 0, 4, 0x0304, 0, 0, 0});
   add({kComponents, 8, format.depth << 8 | 0x11, format.depth << 8 | 0x21, format.depth << 8 | 0x21});
-  boost::crc_32_type check;
-  check.process_bytes(out.data(), out.size());
-  add({check.checksum() >> 16, check.checksum()});
+  const auto check = static_cast<std::uint32_t>(crc32_z(0, out.data(), out.size()));
+  add({check >> 16, check});
   return out;
 }
 
@@ -179,10 +179,8 @@ std::size_t CodedSignal::write(FrameNumber frame, std::uint64_t variety, const W
   message_.push_back(length % 255);
   message_.insert(message_.end(), kUserDataId.begin(), kUserDataId.end());
   message_.resize(message_.size() + 4 + block);
-  boost::crc_32_type rest;
-  rest.process_bytes(before_.data(), before_.size());
-  rest.process_bytes(slice.data(), slice.size());
-  wire::put32(&message_[message_.size() - block - 4], rest.checksum());
+  wire::put32(&message_[message_.size() - block - 4],
+              crc32_z(crc32_z(0, before_.data(), before_.size()), slice.data(), slice.size()));
   write_block(MutableBytes(message_).last(block));
   message_.push_back(0x80);
   std::uint8_t* const end = write_unit(message_, std::ranges::copy(before_, out.data()).out);
