@@ -1,5 +1,6 @@
 #include "mesh/run_packer.h"
 
+#include <limits>
 #include <utility>
 
 namespace fabric {
@@ -12,6 +13,18 @@ constexpr std::size_t kLeastUncopiedBytes = 32 << 10;
 
 constexpr std::size_t kFirstBufferBytes = 4 << 10;
 constexpr std::size_t kLongestPrefetch = 1536;
+
+constexpr std::size_t kMostSetAside = 750;  // half of an ordinary datagram
+
+bool has_stream(Bytes body, wire::StreamId stream) {
+  wire::Run run;
+  while (const std::size_t label =
+             body.empty() ? 0 : wire::read_label(body, std::numeric_limits<std::size_t>::max(), run)) {
+    if (run.stream == stream) return true;
+    body = body.subspan(label + run.size());
+  }
+  return false;
+}
 
 const std::uint8_t* datagram_of(const wire::Run& run) { return run.data - run.label_bytes() - kKindBytes; }
 
@@ -74,6 +87,19 @@ void RunPacker::add_in_parts(const wire::Run& run) {
   // What has just been written may not have reached the cache, so nothing here reads it back needlessly.
   Rest rest{run.data, run.first, run.count, packet_bytes};
   if (run.stream == stream_ && wire::may_share(label_, run)) wire::label_count(label_) += add_packets(rest);
+  // Packets that travel alone go ahead of a datagram that is mostly empty, which would otherwise be padded.
+  // With one for each packet of sound, a link carried half as much again as its routes had booked.
+  std::array<std::uint8_t, kMostSetAside> aside;
+  std::size_t aside_bytes = 0;
+  if (const std::size_t free = datagram_end_ - next_;
+      next_ != nullptr && label_bytes + packet_bytes > free && 2 * free > room_ &&
+      2 * (label_bytes + packet_bytes) > room_ && room_ - free <= aside.size()) {
+    std::uint8_t* const body = datagram_end_ - room_ + kKindBytes;
+    if (!has_stream({body, next_}, run.stream)) {
+      aside_bytes = std::ranges::copy(body, next_, aside.data()).out - aside.data();
+      next_ = body;
+    }
+  }
   while (rest.count > 0) {
     if (label_bytes + packet_bytes > std::size_t(datagram_end_ - next_)) open_datagram();
     std::uint8_t* const label = label_ = std::exchange(next_, next_ + label_bytes);
@@ -82,6 +108,9 @@ void RunPacker::add_in_parts(const wire::Run& run) {
     wire::label_count(label) = add_packets(rest);
     stream_ = run.stream;
   }
+  if (aside_bytes == 0) return;
+  open_datagram();
+  next_ = std::copy_n(aside.data(), aside_bytes, next_);
 }
 
 void RunPacker::open_datagram() {

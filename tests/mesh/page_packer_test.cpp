@@ -81,6 +81,8 @@ TEST(PagePacker, ATrunkGivesEveryPacketAndCueBackInOrderAsItsPipeComesAndGoes) {
     }
     trunks.flush_live(0, {.more = true, .owed_from = cues.emplace_back(slot)});
   }
+  for (Packets* each : {&link.packets, &sent})  // only one stream's packets keep their order
+    std::ranges::stable_sort(*each, {}, [](const auto& packet) { return std::get<0>(packet); });
   EXPECT_TRUE(link.packets == sent);
   EXPECT_EQ(link.cues, cues);
   EXPECT_EQ(trunks.live(0).datagrams(), link.datagrams);

@@ -45,6 +45,8 @@ auto packets_of(std::span<const wire::Run> runs) {
       packets.emplace_back(run.stream, run.first + i, run.stamp, run.tag, Buffer(bytes.begin(), bytes.end()));
     }
   }
+  // Only one stream's packets keep their order.
+  std::ranges::stable_sort(packets, {}, [](const auto& packet) { return std::get<0>(packet); });
   return packets;
 }
 
@@ -74,6 +76,22 @@ TEST(RunPacker, GivesEveryPacketBackOverAnyMtus) {
     const Hop third(second.runs, 572);
     ASSERT_EQ(packets_of(third.runs), packets_of(runs));
   }
+}
+
+TEST(RunPacker, SmallPacketsBetweenLargeOnesShareADatagram) {
+  const Buffer content = noise();
+  std::vector<wire::Run> runs;
+  std::size_t bytes = 0;
+  for (std::uint32_t number = 0; number < 200; ++number) {
+    // The pictures' stream has small packets too, which the large must not overtake.
+    const std::uint16_t picture_bytes = number % 50 == 0 ? 100 : 1440;
+    runs.push_back({.data = &content[number], .first = number, .packet_bytes = picture_bytes, .count = 1});
+    runs.push_back({.data = &content[number], .stream = 1, .first = number, .packet_bytes = 96, .count = 1});
+    bytes += picture_bytes + 96 + 2 * wire::kRunLabelBytes;
+  }
+  const Hop hop(runs, 1472);
+  EXPECT_LT(hop.bytes, bytes * 115 / 100);
+  EXPECT_EQ(packets_of(hop.runs), packets_of(runs));
 }
 
 TEST(RunPacker, ReadsABigFlowsBatchesAsTrainsAndSendsThemOnUncopiedOrOverAnyMtu) {
