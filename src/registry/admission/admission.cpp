@@ -70,6 +70,18 @@ Nanos wait_for_past(Nanos past, double slowness) {
   return std::chrono::duration_cast<Nanos>(awaited * std::min(slowness, 1.0));
 }
 
+// The bit rate that a node's outputs take between cuts, at most. No route is taken to be lighter than
+// `least`.
+std::int64_t most_played(const Plant& plant, ProcessId node, std::int64_t least) {
+  std::int64_t all = 0;
+  for (const DestinationId id : plant.processes[node].destinations) {
+    std::int64_t route = 0;
+    for (const Level& level : plant.destinations[id].levels) route += trunk_bit_rate(level.format);
+    all += std::max(route, least) * (1 + std::ssize(plant.destinations[id].fallbacks));
+  }
+  return all;
+}
+
 std::string fault_beyond_border(const Plant& plant, const Paths& paths, ProcessId origin) {
   const auto is_reached = [&](Plane plane) {
     const Paths::Hops& hops = paths.hops_to(origin, plane);
@@ -401,8 +413,10 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     const std::optional<Nanos> in_order = wait_in_order(destination, demand.way);
     respect_guards(demand.way);
     const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
-    queue.own = std::max(
-        queue.own, in_order.value_or(std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0))));
+    // What comes in order is sent only once.
+    queue.own =
+        std::max(queue.own, in_order ? *in_order / kCopies
+                                     : std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0)));
     longest =
         std::max(longest, std::min(ahead + in_order.value_or(wait_for_past(backlog, slowness)), backlog));
     const bool spread = demand.bit_rate >= kBigBitRate &&
@@ -425,13 +439,17 @@ std::optional<Nanos> Admission::wait_in_order(const Destination& destination, Fl
   const std::int64_t capacity = plant_.links[way / 2].capacity;
   if (capacity >= kWideLink) return std::nullopt;
   const std::int64_t added = added_on(demands_, way);
-  const std::int64_t spare = capacity - trees_.load(way) - added;
+  const std::int64_t joining = std::max(joining_[way], added);
+  const ProcessId receiver = trees_.sender(way ^ 1U);
+  std::int64_t spare = capacity - trees_.load(way) - added;
+  // The books keep a take's old flows until it is on record, but they leave the node's link at the cut.
+  if (plant_.processes[receiver].role == Role::node)
+    spare = std::max(spare, capacity - most_played(plant_, receiver, added) - joining);
   const auto is_in_order = [&](const Transits& each) {
     return backfill::comes_in_order(plant_, each.flow, capacity, spare);
   };
-  if (std::ranges::none_of(transits_, is_in_order) || !has_one_long_offset(plant_, trees_.sender(way ^ 1U)))
+  if (std::ranges::none_of(transits_, is_in_order) || !has_one_long_offset(plant_, receiver))
     return std::nullopt;
-  const std::int64_t joining = std::max(joining_[way], added);
   return kFramesAwaitedInOrder * frame_period(destination.rate) * joining /
          (joining + spare - spare / kLaterJoinsOneIn);
 }
