@@ -29,8 +29,15 @@ Simulated. `cold-takes-on-a-narrow-line` has feeds of 6 Mbit/s on 18, 20 ms away
 | a frame at a time | 73 | 1; 1 |
 | and an offer is doubted for a round trip, not for twice the backlog time | 73 | 0; 0 |
 
-That is 2.6 frames over the floor. A take that comes within a few frames of the last one takes 110 to 150 ms. If the line is then booked to its capacity, it still waits the whole link offset.
-So the aim of three frames is met only at the median. The drill first had that limit at p99, failed it, and now bounds the median alone.
+That is 2.6 frames over the floor, but a take that closely followed another still waited a whole link offset. The books keep the old flow until the take is on record, so the planner saw a full line that was not.
+
+| The slowest of 30 takes, in frames over the floor | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| before | 22.0 | not run | not run |
+| the planner counts only what the node's outputs can be playing | 4.5 | 5.3 | 6.2 |
+| and expects no copies of what comes in order, and a leave goes at once | 2.8 | 3.3 | 4.2 |
+
+The drill bounds p99 again. On seeds 2 and 3 one take is still over three frames. Seed 2's came 15 ms after another for the same output, so it had to cut after that one, and three feeds were on the line meanwhile.
 
 ## Wrong guesses
 
@@ -71,17 +78,60 @@ So the median of 2.7 frames over the floor holds on real processes. No frame was
 
 `plants/affiliates.toml` departs from its description in two ways. Sound is never compressed, and eight channels alone are 6 Mbit/s, so a station takes one pair of a feed's four. And the stations have no slate, and no NAT: a change of address is an outage of 0.2 s.
 
-**The whole drill has no figures:** 30 s of it had not finished after 46 minutes of one core. The one stack that was sampled was in `ClockPartitions::relay`, whose records may grow with the number of lossy lines. These runs are simulated, with 20 stations for 40 s, a salvo every 2 s, and a tenth of the lines down or congested, which is five times the drill's share. Each cell has seeds 1 and 2.
+### One good line
 
-| | Frames marked, of 100,000 | Salvos failed, of 20 |
+A station with one line down or congested lost frames and missed takes. A trace of every datagram on its good line showed why.
+
+- **Clocks took up to 4.7 Mbit/s, where backfill left them 1.** A Sync is 302 bytes, and a noisy line carried 625 a second when calm and 1,463 when busy. The queue overflowed, and repairs kept it full. The forwarder now counts what clocks and control send.
+- **The same backfill came up to eight times.** Each join at a router can bring the answer again from upstream, and every copy went to all who waited, ahead of later frames. A narrow link is now given only what is new to the router.
+- **The node asked for what was on its way.** It took a plane that came in order for dead, and a few milliseconds in the line's queue for loss.
+
+Four stations, each with one line down or congested, for 30 s, with 24 takes. Seed 1.
+
+| | Frames marked | Takes failed |
 |---|---|---|
-| in order | 886; not run | 9; not run |
-| and a repair is answered once in a round trip | 325; 528 | 8; 11 |
-| and a join that does not fit starves itself | 131; 446 | 6; 12 |
+| before | 137 | 9 |
+| clocks are counted, and a plane that comes in order is waited for | 40 | 6 |
+| and no copies, a join's first frames go abreast, and 20 ms of patience | 0 | 0 |
 
-With no line down or congested, and 10 stations, none of 45 salvos failed. Their medians were 151 to 161 ms and the slowest 247, over a floor of up to 56. Host pauses made 0.05% of frames late, since a node writes far ahead only after two such pauses.
+The drill `one-good-line` is a smaller plant of the same kind. On seeds 1 to 3 it had 109 marked frames and 16 failed takes, and now has none.
+On seeds 4 to 8 it has 3 marked frames in 60,000, and 2 failed takes in 120, both single. The two cases that were traced were bursts of loss on the only line, within a round trip of a cut.
 
-**What stands in the way is a station with one good line.** Two feeds and a third that is joining take 18 of the blue line's 20 Mbit/s, which leaves nothing to mend a burst of loss. Nearly all lost frames and failed takes were there.
-Leaving the old flow before the cut would free a third of the line.
+Two ideas were wrong:
 
-A station whose red line was congested lost up to 208 frames, though its blue line had room. We guessed that it had shed the wrong plane. But sparing a plane whose rate is not limited changed nothing, and with no shedding for congestion at all it still lost 79 in 20 s. The cause is not known.
+- **Waiting for any plane that comes in order.** A congested one stays half a second behind, so the good line's losses were never asked for. It now counts only while it is in time.
+- **Calling a flow secure with a lead of the last link's round trip**, and not the whole path's. Salvos' medians fell by up to 40 ms, but four seeds marked 14 frames in place of 2.
+
+### Testimony that fed itself
+
+Thirty seconds of the whole drill had not finished after 46 minutes. The fault was the product's. Each burst of loss on a station's line was told to the whole plant as a testimony, and each process resent all that it held after a loss.
+With 600 lines that came to 22 Mbit/s on each, which caused more loss, and thousands of records that every wake-up searched.
+
+A link that is too noisy to show a step now tells of no outage, and outages within one silence are told as two at most. While a process holds over 128 testimonies, those that tell of no slip are not repeated quickly, or resent, over a link under 100 Mbit/s.
+As jitter sets in on all lines at once, a line now carries up to 7 Mbit/s of clock messages for 2 s, and then 3.
+
+The whole drill is still slow to simulate, at about 14 CPU-seconds for each second before the weather and 30 in it. Its profile is flat.
+
+### What stands in the way
+
+With 30 stations, four of them on one good line, and a salvo every 2 s, seed 1 was 99.92% clean, 2 of 15 salvos failed, and the rest took 321 ms at the median. The floor was up to 56 ms.
+
+- **Clean frames.** Of 83 lost frames, 78 were late because their host paused, and 5 were marked. A node writes far ahead only after two such pauses. To do so from the start would add up to 30 ms to every take.
+- **Failed salvos.** A line of 20 Mbit/s carries 9.2 of programme and about 3.5 of clocks, so a joining feed of 4.6 comes about 1.5 times as fast as it plays. An armed salvo waits for a round trip's lead, 125 ms here, and gives up after 300 ms.
+  The frames before the cut are never played, so a join that started at the likely frame would be ready almost at once. That needs the salvo protocol to say which frame.
+- **Eight frames over the floor.** An armed salvo crosses the longest line three times, which is about 195 ms from the far hub, where the floor counts one crossing. That and the wait for a frame use up the eight.
+
+## A full lossy link
+
+Live media took 206 Mbit/s on the link of `salvos-on-a-full-lossy-link`, which admits 156. Media that is passed on as it comes has a packet of sound between every two of picture, and each was padded to a whole datagram.
+The packer now lets large packets go ahead of a datagram that is mostly empty, and the same ten sources take 149. The simulated link has no queue, so that changed no frame there.
+
+On a link that is seven eighths booked, a repair is also answered once in a round trip, and before backfill. Each cell has split salvos and marked frames, over seeds 1 to 4.
+
+| | 150 Mbit/s | 156 Mbit/s |
+|---|---|---|
+| before | 21; 835 | 18; 447 |
+| repairs go once, and first | 13; 270 | 13; 458 |
+| and no padding | 11; 237 | 17; 535 |
+
+That is still [worse than 0.8.0](time-to-mend.md#beside-arming). The frames are lost just after cuts, while live media leaves about 7 Mbit/s for backfill and repairs together.

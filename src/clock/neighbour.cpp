@@ -335,7 +335,9 @@ void Neighbour::send(std::uint16_t sequence, const decltype(ptp::Message::body)&
                              .sequence = sequence,
                              .first_delay = link_.first_trip().to_tell(),
                              .body = body};
-  io_.send_clock(port_, ptp::write(message, buffer), token);
+  const Bytes bytes = ptp::write(message, buffer);
+  bytes_sent_ += bytes.size();
+  io_.send_clock(port_, bytes, token);
 }
 
 void Neighbour::restart() {

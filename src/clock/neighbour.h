@@ -60,6 +60,7 @@ class Neighbour {
   void measure_afresh() { link_.measure_afresh(); }
 
   void testify(const Testimonies& testimonies);
+  std::uint64_t bytes_sent() const { return bytes_sent_; }
 
   // Its latest Sync showed that what was sent to it after this time may have been lost. Given out once.
   std::optional<LocalTime> take_loss() { return std::exchange(lost_after_, std::nullopt); }
@@ -198,6 +199,7 @@ class Neighbour {
   bool followed_up_ = false;
   bool peer_watches_ = false;
 
+  std::uint64_t bytes_sent_ = 0;
   std::uint16_t sync_sequence_;
   std::uint16_t announce_sequence_ = 0;
   ptp::Sync next_sync_;

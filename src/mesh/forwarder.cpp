@@ -261,7 +261,8 @@ void Forwarder::expire(LocalTime now) {
   constexpr std::uint64_t kBackfillOneIn = 8;  // where only that is kept, and the rest is a near hop away
   keepers_.review(now);
   confirmations_.expire(now);
-  const std::uint64_t quota = keepers_.ports_kept() > 0 ? largest_quota_ : largest_quota_ / kBackfillOneIn;
+  const std::uint64_t quota =
+      keepers_.ports_kept() > 0 || any_behind_ ? largest_quota_ : largest_quota_ / kBackfillOneIn;
   relays_ ? backlog_.expire(now, quota + kSparePackets) : backlog_.expire(now);
   std::erase_if(offered_, [&](const auto& each) { return abs(now - each.second.at) > longest_round_trip(); });
   for (; !joined_early_.empty() && abs(now - joined_early_.front().first) > longest_round_trip();

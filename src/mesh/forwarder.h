@@ -7,6 +7,7 @@
 #include "mesh/backlog.h"
 #include "mesh/confirmations.h"
 #include "mesh/kernel_flows.h"
+#include "mesh/recent_rate.h"
 #include "mesh/stream_table.h"
 #include "plant/backfill.h"
 
@@ -86,6 +87,11 @@ class Forwarder {
   // Answers requests as far as each link's spare capacity allows. True if some still wait.
   bool serve(LocalTime now);
 
+  // At each tick, with the count of all that the port's link has been sent but media.
+  void note_overhead(LocalTime now, PortId port, std::uint64_t bytes) {
+    downstreams_[port].overhead.note(now, bytes);
+  }
+
   // Only while no big runs wait, since they point into what is kept.
   void expire(LocalTime now);
 
@@ -142,6 +148,7 @@ class Forwarder {
     std::uint64_t allowance = 0;  // backfill may go while the count of bytes sent is under this
     LocalTime drained_at;
     std::int64_t load = 0;  // the bit rate of all that is joined
+    RecentRate overhead;    // of clocks and control
     std::map<StreamId, CatchUp> behind;
     std::deque<Request> repairs;  // that it has asked for lately, if its link is narrow
     wire::TrunkMessage offers;    // that it has not been told of

@@ -2,6 +2,7 @@
 #include "base/io/sabotage.h"
 #include "base/time/rate.h"
 #include "mesh/forwarder.h"
+#include "plant/narrow.h"
 #include "plant/timing.h"
 
 namespace fabric {
@@ -34,13 +35,25 @@ std::optional<std::uint32_t> Forwarder::pressing_to(PortId port, StreamId stream
 
 void Forwarder::forward_backlog(LocalTime now, const Run& run, const BufferHold& hold) {
   const StreamId stream = run.stream;
+  PortMask ports = asked_[stream].ports & fanouts_[stream].ports;
+  // Each neighbour's join may bring the same answer again. One that waits has been given all that is here,
+  // and on a narrow link the copies would starve what follows.
+  PortMask narrow = 0;
+  for (PortMask left = ports; left != 0; left &= left - 1) {
+    const PortId port = std::countr_zero(left);
+    if (is_narrow(*plant_, streams_.flow(stream), downstreams_[port].capacity)) narrow |= port_bit(port);
+  }
+  if (narrow != 0 && !backlog_.find(fanouts_[stream].chain, {run.first, run.count}).missing) ports &= ~narrow;
   backlog_.keep(now, hold);
   backlog_.add(fanouts_[stream].chain, run, false);
   const std::uint32_t first = asked_[stream].range.value_or(PacketRange{run.first}).first;
-  for (PortMask ports = asked_[stream].ports & fanouts_[stream].ports; ports != 0; ports &= ports - 1) {
+  for (; ports != 0; ports &= ports - 1) {
     const PortId port = std::countr_zero(ports);
+    const auto behind = downstreams_[port].behind.find(stream);
+    const bool in_order = behind != downstreams_[port].behind.end();
+    if (in_order && wrapped_lead(run.end(), behind->second.first) <= 0) continue;  // another's
     const Request part{stream, {run.first, run.count}, now, false, pressing_to(port, stream, first)};
-    if (has_room(port)) {
+    if (has_room(port) && !in_order) {
       trunks_.backlog(port).add(run);
       plan_repeat(now, port, part);
     } else {
@@ -76,15 +89,19 @@ bool Forwarder::is_queued(PortId port, StreamId stream, PacketRange repair) cons
 }
 
 // Headers, the cipher, clocks and control are not among the bytes that are counted here. Without room for
-// them a link that backfill fills would lose packets, and their repairs would keep it full.
+// them a link that backfill fills would lose packets, and their repairs would keep it full. A noisy line's
+// clocks send several times their usual rate, and the more as it fills.
 std::int64_t Forwarder::rate_of(PortId port) const {
   constexpr std::int64_t kHeadersOneIn = 20;
   constexpr std::int64_t kClocksAndControl = 1'000'000;
   const Downstream& downstream = downstreams_[port];
   const std::int64_t limit = paths_.figures_out(port_of(port)).rate;
   const std::int64_t rate = limit != 0 ? std::min(limit, downstream.capacity) : downstream.capacity;
-  return rate -
-         std::clamp<std::int64_t>((rate - downstream.load) / 2, 0, rate / kHeadersOneIn + kClocksAndControl);
+  const std::int64_t overhead =
+      rate / kHeadersOneIn + std::max(downstream.overhead.bits_per_second(), kClocksAndControl);
+  std::int64_t live = downstream.load;
+  for (const auto& each : downstream.behind) live -= bit_rate(each.first);
+  return rate - std::clamp<std::int64_t>((rate - live) / 2, 0, overhead);
 }
 
 bool Forwarder::serve(LocalTime now) {
@@ -180,9 +197,14 @@ void Forwarder::answer(LocalTime now, PortId port, Request request) {
                                     ? all.count
                                     : std::min(all.count, packets_in(request.stream, at_once));
     Request part{request.stream, {first, count}, request.at, false, pressing_to(port, request.stream, first)};
-    send_part(now, port, part, found.runs);
-    part.range = {first + count, all.count - count};
-    pace(downstreams_[port], part, all);
+    if (!request.range.repair && downstreams_[port].behind.contains(request.stream)) {
+      part.range = all;  // the link sets the pace, and the take's other flows must not wait behind this one
+      enqueue(downstreams_[port], part);
+    } else {
+      send_part(now, port, part, found.runs);
+      part.range = {first + count, all.count - count};
+      pace(downstreams_[port], part, all);
+    }
   }
   // An earlier join's answer may have come only in part, and nothing shows that its end is missing.
   if (relays_ && open) asked_[request.stream].ports |= port_bit(port);

@@ -3,10 +3,18 @@
 // comes in order, at no less than the rate for which it was admitted. See journal/narrow-lines.md.
 #include "base/io/sabotage.h"
 #include "mesh/forwarder.h"
+#include "plant/narrow.h"
 #include "plant/one_offset.h"
 #include "plant/timing.h"
 
 namespace fabric {
+namespace {
+
+// Live media leaves so little of it that a few percent of repairs must be sent once each, and before
+// backfill.
+bool is_nearly_full(std::int64_t load, std::int64_t capacity) { return load > capacity - capacity / 8; }
+
+}  // namespace
 
 std::int64_t Forwarder::bit_rate(StreamId stream) const {
   return trunk_bit_rate(plant_->flows[streams_.flow(stream)].format);
@@ -19,8 +27,7 @@ bool Forwarder::comes_in_order(PortId port, StreamId stream) const {
   const FlowId flow = streams_.flow(stream);
   if (SABOTAGED("live-goes-first")) return false;
   if (!downstream.behind.empty()) return !plant_->flows[flow].format.big();
-  return backfill::comes_in_order(*plant_, flow, downstream.capacity, downstream.capacity) &&
-         has_one_long_offset(*plant_, port_of(port).peer);
+  return is_narrow(*plant_, flow, downstream.capacity) && has_one_long_offset(*plant_, port_of(port).peer);
 }
 
 void Forwarder::begin_catching_up(LocalTime now, PortId port, StreamId stream, std::uint32_t first) {
@@ -46,7 +53,8 @@ void Forwarder::enqueue(Downstream& downstream, Request request) const {
     requests.insert(std::ranges::upper_bound(requests, each.at, {}, &Request::at), each);
   };
   const auto found = downstream.behind.find(request.stream);
-  if (request.range.repair && !downstream.behind.empty())
+  if (request.range.repair &&
+      (!downstream.behind.empty() || is_nearly_full(downstream.load, downstream.capacity)))
     return downstream.requests.push_front(request);  // it is on air
   if (found == downstream.behind.end() || request.whole) return insert(request);
   const std::uint32_t frame = packets_per_frame(plant_->flows[streams_.flow(request.stream)].format);
@@ -72,8 +80,8 @@ void Forwarder::queue_live(PortMask ports, const Run& run) {
 // each, so this takes off what it has just been asked for. Returns whether any is left.
 bool Forwarder::trim_repair(LocalTime now, PortId port, StreamId stream, PacketRange& range) {
   Downstream& downstream = downstreams_[port];
-  if (range.count == 0 ||
-      !backfill::comes_in_order(*plant_, streams_.flow(stream), downstream.capacity, downstream.capacity))
+  if (range.count == 0 || !(is_narrow(*plant_, streams_.flow(stream), downstream.capacity) ||
+                            is_nearly_full(downstream.load, downstream.capacity)))
     return true;
   std::deque<Request>& repairs = downstream.repairs;
   const Nanos on_its_way = joins_.round_trip_of(port) + backfill::kLongestStep;

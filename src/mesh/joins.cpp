@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "base/time/rate.h"
-#include "plant/backfill.h"
+#include "plant/narrow.h"
 #include "plant/timing.h"
 
 namespace fabric {
@@ -217,10 +217,15 @@ void Joins::flush(LocalTime now) {
   for (PortMask ports = stirred_; ports != 0; ports &= ports - 1) {
     const PortId port = std::countr_zero(ports);
     const Upstream& upstream = upstreams_[port];
-    // Leaves wait for the next hello, unless they may be what relieves an overload.
+    // Leaves wait for the next hello, unless they may be what relieves an overload, or makes room on a
+    // narrow link.
     const wire::TrunkMessage& unsent = upstream.unsent;
     if (unsent.wants_size() > 0) send_wants(now, port);
-    if (unsent.leaves_size() > 0 && !paths_.crowded().empty()) send(port);
+    if (unsent.leaves_size() > 0 &&
+        (!paths_.crowded().empty() ||
+         is_narrow(*plant_, streams_.flow(unsent.leaves(0)),
+                   plant_->links[plant_->processes[self_].ports[port].link].capacity)))
+      send(port);
     if (!upstream.repeats.empty()) send_repeats(now, port);
     ask_again(now, port);
     if (unsent.leaves_size() == 0 && upstream.repeats.empty() && upstream.rejoined.empty())

@@ -230,6 +230,9 @@ void Station::forget_early(LocalTime now) {
 
 void Station::watch_links(LocalTime now) {
   forwarder_.expire(now);
+  for (PortId port = 0; port < trunks_.port_count(); ++port)
+    forwarder_.note_overhead(now, port,
+                             clock_.neighbour(port).bytes_sent() + trunks_.control_bytes_sent(port));
   for (PortMask silent = link_states_.poll(now, size_probes_.narrow()); silent != 0; silent &= silent - 1) {
     forwarder_.drop_subscriptions(std::countr_zero(silent));
   }

@@ -28,6 +28,7 @@ void Trunks::take_edition(const Plant& plant, ProcessId self) {
     const Link& link = plant.links[port.link];
     const std::size_t spare = wire::kIpAndUdpBytes + (link.encrypted ? wire::kCipherSpare : 0);
     datagram_bytes_.push_back(std::min(link.mtu - spare, kMaxBatchBytes));
+    control_bytes_.push_back(0);
     BigRuns::Way way{static_cast<PortId>(port_count()), static_cast<std::uint16_t>(datagram_bytes_.back())};
     live_.emplace_back(io_, big_, way);
     way.kind = wire::TrunkKind::backlog;
@@ -50,6 +51,7 @@ void Trunks::send(PortId port, Lane lane, wire::TrunkMessage& message) {
   control_.resize(wire::kKindBytes + message.ByteSizeLong());
   control_[0] = static_cast<std::uint8_t>(wire::TrunkKind::control);
   message.SerializeWithCachedSizesToArray(&control_[wire::kKindBytes]);
+  control_bytes_[port] += control_.size();
   io_.send_trunk(port, lane, {control_, control_.size()});
   message.Clear();
 }

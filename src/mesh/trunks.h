@@ -67,6 +67,7 @@ class Trunks {
   TrunkQueue& live(PortId port) { return live_[port]; }
   TrunkQueue& backlog(PortId port) { return backlog_[port]; }
   std::uint64_t bytes_sent(PortId port) const { return live_[port].bytes() + backlog_[port].bytes(); }
+  std::uint64_t control_bytes_sent(PortId port) const { return control_bytes_[port]; }
 
   std::size_t datagram_bytes(PortId port) const { return datagram_bytes_[port]; }
 
@@ -101,6 +102,7 @@ class Trunks {
   std::vector<TrunkQueue> live_;
   std::vector<TrunkQueue> backlog_;
   std::vector<std::size_t> datagram_bytes_;
+  std::vector<std::uint64_t> control_bytes_;
   std::vector<std::uint8_t> control_;
   PortMask small_ = 0;
   std::uint64_t sequence_;

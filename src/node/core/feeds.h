@@ -125,6 +125,12 @@ class Feeds {
     bool gapless = false;                   // nothing wanted is missing, up to the newest
   };
 
+  // How far a plane's backfill has come, before any of its live media.
+  struct Backfilled {
+    PacketNumber latest;
+    PlantTime at;
+  };
+
   struct Held {
     FlowId flow;
     Cadence cadence;
@@ -153,6 +159,7 @@ class Feeds {
     Nanos round_trip{0};       // to the source, on the faster plane
     double loss = 0;           // that its better path is measured to have, other than for want of room
     LastingLag lag;            // behind `transit`
+    std::array<Backfilled, 2> backfilled{};
     mutable std::array<PlaneTrust::Watch, 2> watches{};
   };
 

@@ -27,6 +27,9 @@ void Feeds::note_disorder(std::size_t index, Plane plane, Leg::Range run, bool l
   PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
   Leg& leg = watch.leg;
   PacketNumber& latest = lines_[index].delivered[static_cast<int>(plane)];
+  if (Backfilled& backfilled = held.backfilled[static_cast<int>(plane)];
+      !live && latest == PacketNumber{} && run.end - 1 > backfilled.latest)
+    backfilled = {run.end - 1, paid_at_};
   if (live) {
     latest = leg.note_live(held.cadence.packing(), latest, run);
   } else if (run.end <= watch.moved_by) {

@@ -3,6 +3,7 @@
 
 #include "base/io/sabotage.h"
 #include "node/core/feeds.h"
+#include "plant/narrow.h"
 
 namespace fabric {
 namespace {
@@ -17,6 +18,20 @@ constexpr int kMaxGapsAsked = 64;            // at a time
 constexpr Nanos kLongestLoss = 50ms;         // a longer gap is an outage, perhaps of the source
 constexpr std::int64_t kLargestDrop = 6000;  // bytes, or a few datagrams; a larger gap is a burst of loss
 constexpr double kRepeatShare = 0.4;  // a loss is asked for about three times before its answer can come
+
+// A plane that brings a flow in order is at work while its pauses are shorter: a few frames of other flows.
+constexpr Nanos kInOrderPause = 60ms;
+
+// A narrow line holds live media up while it carries a frame of backfill, and has no room for needless
+// repairs.
+constexpr Nanos kNarrowQueue = 20ms;
+
+bool crosses_a_narrow_link(const Plant& plant, FlowId flow, std::span<const PlaneTrust::Watch> watches) {
+  return std::ranges::any_of(watches, [&](const PlaneTrust::Watch& watch) {
+    return std::ranges::any_of(
+        watch.links, [&](LinkId link) { return is_narrow(plant, flow, plant.links[link].capacity); });
+  });
+}
 
 }  // namespace
 
@@ -161,17 +176,32 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
 
   // A packet is lost once every working plane has passed it, or it is overdue on the slower one.
   PacketNumber passed = line.feed.newest();
+  const bool narrow = crosses_a_narrow_link(*plant_, held.flow, held.watches);
+  // A plane that brings the flow in order counts too, unless it is late or getting nowhere, as on a congested
+  // line.
+  const bool may_catch_up = narrow && now - held.joined_at < 2 * retention_;
+  bool in_order = false;
   for (const Plane plane : kPlanes) {
-    if (delivers(index, plane, now)) passed = std::min(passed, line.delivered[static_cast<int>(plane)]);
+    const PacketNumber delivered = line.delivered[static_cast<int>(plane)];
+    const Backfilled& backfilled = held.backfilled[static_cast<int>(plane)];
+    if (delivers(index, plane, now)) {
+      passed = std::min(passed, delivered);
+    } else if (may_catch_up && delivered == PacketNumber{} && abs(now - backfilled.at) < kInOrderPause &&
+               now - cadence.send_time(backfilled.latest) < held.link_offset) {
+      passed = std::min(passed, backfilled.latest);
+      in_order = true;
+    }
   }
   // On a path that has grown longer, the slots no longer say when it comes.
   const Nanos lag = std::min(held.lag.at(now), held.link_offset);
   const Nanos transit = held.transit + (lag > grace_ ? lag + beat_period(*plant_) : 0ns);
-  PacketNumber overdue_to = cadence.next_after(sends_.latest_by(now - transit - grace_));
+  const Nanos spare = held.shortest_offset - transit - 2 * held.round_trip;
+  const Nanos patience = narrow ? std::clamp(spare / 4, 0ns, kNarrowQueue) : 0ns;
+  PacketNumber overdue_to = cadence.next_after(sends_.latest_by(now - transit - grace_ - patience));
   if (can_wait_for_a_gap(index, held.shortest_offset)) overdue_to = std::min(overdue_to, line.feed.newest());
   overdue_to = std::max(overdue_to, held.needed_to);
   // What waits in a queue is not lost, and a second copy would wait behind it.
-  const bool queued = is_overloaded() || is_catching_up(index) ||
+  const bool queued = is_overloaded() || in_order || is_catching_up(index) ||
                       (congestion_.has(held.flow) && congestion_.is_late(now, held.flow));
   const PacketNumber lost_to = queued ? passed : std::max(passed, overdue_to);
   if (held.whole_to >= lost_to) return is_overloaded() ? now + plant_->tick : now;
@@ -221,7 +251,9 @@ PacketNumber Feeds::request_missing(std::size_t index, PlantTime now, PacketNumb
   using enum RepairBudget::Kind;
   const std::array asks{repair_budget_.allows({held.flow, drop}), repair_budget_.allows({held.flow, loss}),
                         repair_budget_.allows({held.flow, outage})};
-  const Leg::Range paced = still_paced(held, now);
+  // What comes in order has no part that is kept for later.
+  const bool in_order = is_catching_up(index) && crosses_a_narrow_link(*plant_, held.flow, held.watches);
+  const Leg::Range paced = in_order ? Leg::Range{} : still_paced(held, now);
   // What its path is known to lose is no sign of overload, so that costs less.
   const double price = RepairBudget::price_at(held.loss);
   PacketNumber asked_to = std::min({next, end, held.asked_to});
