@@ -110,7 +110,18 @@ With 600 lines that came to 22 Mbit/s on each, which caused more loss, and thous
 A link that is too noisy to show a step now tells of no outage, and outages within one silence are told as two at most. While a process holds over 128 testimonies, those that tell of no slip are not repeated quickly, or resent, over a link under 100 Mbit/s.
 As jitter sets in on all lines at once, a line now carries up to 7 Mbit/s of clock messages for 2 s, and then 3.
 
-The whole drill is still slow to simulate, at about 14 CPU-seconds for each second before the weather and 30 in it. Its profile is flat.
+The drill now finishes, but not in a few minutes: 15 of its 60 seconds, with the start and the end, took 11 minutes of one core on a busy machine. Its profile is flat, with no function over 6%.
+Every datagram of 600 lines is simulated alone, and about half of them are the clocks', on links too noisy to confirm anything. Asking less often there would help both the lines and the simulator.
+
+| All 300 stations, for 15 s, seed 1 | Measured | Limit |
+|---|---|---|
+| big salvos split or failed | 0 of 3, in 221, 359 and 585 ms | 2% |
+| single takes failed | 1 of 75 | |
+| frames over the floor | 3.5 at the median, and 27 at worst, apart from the one that failed | 8 at p99 |
+| clean frames | 99.83%: 793 late and 6 marked, of 472,500 | 99.99% |
+
+Three salvos cannot show a share of 2%. This run lacked the rule for a congested plane that is late, above. One station with a congested line had 462 of the late frames. That was not traced, and a plant of four did not repeat it.
+The judge also found 88 outputs that did not show both planes 4 s after the weather had ended.
 
 ### What stands in the way
 
