@@ -20,3 +20,9 @@ Two-clock audio was muted by hosts that stall (777, 3375, 10452), or by jitter o
 `both` came back late after a router was removed (4377), or after loss and a clock's step (6866).
 
 **A wrong guess.** The routes that stayed `single` after 469's reroutes were first put down to their clocks' bounds, which were under 3 us.
+
+## Fresh seeds
+
+With these fixes and those of the picks, 3,000 seeds from 1799720000003000 had no false status and no muted route at the end. 18 failed:
+9 for an outage that the as-run log lacked, 4 that stayed `single` after changes of path, 4 that lost up to five frames, and one on which `both` came back late.
+Of 300 seeds with regions, from 9000000500000, only the one in the table failed.
