@@ -31,7 +31,6 @@ Take decode(const pb::Take& take) {
           .route = take.route(),
           .tags = fabric::decode(take.tags()),
           .opens = decode_time(take.opens()),
-          .instant = decode_time(take.instant()),
           .alone = take.alone(),
           .early = take.early()};
 }
@@ -65,6 +64,7 @@ void encode(const RouteResult& route, pb::Note& note) {
   encode_levels(route.cancelled, *note.mutable_cancelled());
   if (has_aired(route.state)) note.set_aired_after(route.aired_from - route.frame);
   note.set_aired_at(epoch_ns(route.aired_at));
+  if (!route.ended_fallback.empty()) note.set_ended_fallback(route.ended_fallback);
 }
 
 void decode(const pb::Note& note, RouteResult& route) {
@@ -78,6 +78,7 @@ void decode(const pb::Note& note, RouteResult& route) {
   route.cancelled = decode_levels(note.cancelled());
   if (has_aired(route.state)) route.aired_from = route.frame + decode_frame(note.aired_after()).value;
   route.aired_at = decode_time(note.aired_at());
+  route.ended_fallback = note.ended_fallback();
 }
 
 }  // namespace
@@ -332,7 +333,6 @@ void encode(const Take& take, pb::Take& out) {
   out.set_awaited(take.awaited);
   encode(take.tags, *out.mutable_tags());
   out.set_opens(epoch_ns(take.opens));
-  out.set_instant(epoch_ns(take.instant));
   out.set_alone(take.alone);
   out.set_early(take.early);
 }

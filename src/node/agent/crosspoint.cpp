@@ -18,14 +18,12 @@ Levels levels_of(const Take& take) {
   return levels;
 }
 
-// An open take keeps the instant that was picked, to hold it again in the next timeline.
-void hold_pick(Timeline& timeline, SalvoKey key, PlantTime time, FrameNumber frame) {
+void hold_pick(Timeline& timeline, SalvoKey key, FrameNumber frame) {
   const auto take = std::ranges::find(timeline.takes, key, &Take::key);
   if (take == timeline.takes.end() || !take->is_open()) return;
   take->early = true;
   take->late = false;
-  take->instant = time;
-  bring_forward(timeline, take->entry, time, frame, [](Take&) {});
+  bring_forward(timeline, take->entry, frame, [](Take&) {});
 }
 
 }  // namespace
@@ -40,16 +38,24 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
 void Crosspoint::update(Timeline timeline, PlantTime now) {
   if (timeline.revision <= timeline_.revision) return;
   for (const Take& held : std::span(timeline_.takes.data(), runs_.size())) {
-    if (held.is_open() && held.instant != PlantTime{})
-      hold_pick(timeline, held.key, held.instant, held.frame);
+    if (held.is_open() && held.early) hold_pick(timeline, held.key, held.frame);
   }
   replace_timeline(std::move(timeline), now);
 }
 
 void Crosspoint::pick(SalvoKey key, PlantTime time, PlantTime now) {
   Timeline timeline = timeline_;
-  hold_pick(timeline, key, time, first_due(spec_, time));
+  hold_pick(timeline, key, first_due(spec_, time));
   replace_timeline(std::move(timeline), now);
+}
+
+void Crosspoint::recall_pick(SalvoKey key, FrameNumber frame) {
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (timeline_.takes[i].key == key && has_fired(i)) runs_[i].held_frame = frame;
+  }
+  for (std::size_t i = 0; i < dropped_.size(); ++i) {
+    if (timeline_.withdrawn[i].key == key) dropped_[i].held_frame = frame;
+  }
 }
 
 const Take* Crosspoint::find_open(SalvoKey key) const {
@@ -109,7 +115,7 @@ void Crosspoint::replace_timeline(Timeline timeline, PlantTime now) {
     runs_[i].displaced = true;
   }
   if (active_.empty()) start(next);
-  if (follows_twin) follow_twin();
+  if (follows_twin) follow_log();
   follow_tags();
   note_misses(std::max(media_.unwritten_from(id_), started_));
 }
@@ -153,6 +159,7 @@ void Crosspoint::start(FrameNumber next) {
     runs_[i].on_trial = !spec_.twin && timeline_.takes[i].unaired && !timeline_.takes[i].force &&
                         runs_[i].state == TakeState::resumed;
   }
+  last_cut_ = next;
   const Flows first = expected();
   active_.assign(first.begin(), first.end());
 }
@@ -410,10 +417,11 @@ Nanos Crosspoint::starved(std::size_t take) const {
   return since && until > *since ? due_at(spec_, until) - due_at(spec_, *since) : 0ns;
 }
 
-void Crosspoint::played(FrameNumber frame) {
+void Crosspoint::played(FrameNumber frame, std::string_view ended_fallback) {
   look_ahead(frame);
   if (frame == cut_frame_) note_cut(frame);
   for (TakeProgress& run : runs_) {
+    if (run.state == TakeState::cut && run.frame == frame) run.ended_fallback = ended_fallback;
     if (run.state == TakeState::resumed) run.frame = std::min(run.frame, frame);
   }
   for (std::size_t i = 0; i < runs_.size(); ++i) {
@@ -446,11 +454,6 @@ void Crosspoint::note_cut(FrameNumber frame) {
   // A repair is credited only with the changes that no take of this frame accounts for.
   std::stable_partition(firing.begin(), firing.end(),
                         [&](std::size_t i) { return !timeline_.takes[i].repair; });
-  // A receiver saw the cut when the first twin made it, and the registry may not hear from that one. But if
-  // this one has left out other takes, it cannot say what played before, and its word must lose to the
-  // other's.
-  const bool is_in_step = spec_.twin && firing.size() == 1 && outlook().missed == kNever;
-  const FrameNumber seen_on = is_in_step ? std::min(twins_cut_, frame) : frame;
   Levels credited;
   for (const std::size_t i : firing) {
     assert(!timeline_.takes[i].yields);
@@ -463,7 +466,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
       run.from[level] = in_doubt[level] || (resuming && is_inherited(level)) ? kKeepFlow : active_[level];
       credited[level] = true;
     }
-    run.frame = last_cut_ = twins_cut_ >= timeline_.takes[i].frame ? seen_on : frame;
+    run.frame = last_cut_ = frame;
     run.due = due_at(spec_, run.frame);
     run.held_frame.reset();  // one that was replaced may be wanted again
     if (const Take& take = timeline_.takes[i]; take.early || take.is_open()) run.held_frame = take.frame;
@@ -510,7 +513,7 @@ void Crosspoint::note_misses(FrameNumber next) {
       return take.repair ? !astray() : (own & ~later).none();
     };
     if (!has_fired(i) && take.frame < next && is_left_nothing(fired)) run.become(unplayed(i));
-    if (take.frame < next && run.state == TakeState::accepted && !joins_twin_late(i, next)) miss(i);
+    if (take.frame < next && run.state == TakeState::accepted) miss(i);
     if (has_missed(run.state)) {
       const TakeState missing = is_left_nothing(passed) ? TakeState::overtaken : TakeState::missed;
       if (run.state != missing) run.become(missing);
