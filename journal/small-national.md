@@ -46,6 +46,7 @@ a124d363's lab turns shared memory off for every link, and its sends within a si
 
 On this machine a cold copy runs at 3 to 6 GB/s a core, and not the 14 of Zen 5. Copying 57 KB from the cache into cold memory runs at 6.6 GB/s, or 12.4 with stores that do not first fetch the line.
 They were [ruled out for small frames](cold-memory.md#what-was-wrong), for the fence that each needs, so only copies of 4 KiB or more use them. An output that is sent out or mapped reads its frame back, and keeps ordinary stores.
+A second fence, before each copy, was added after the runs on this page: such stores may otherwise pass the one that withdraws a slot.
 
 These are the output nodes' cores in a third of the plant, with no weather, on 8 CPUs of a crowded host. A switch in one build turned each change on and off in turn.
 

@@ -22,6 +22,7 @@ void make_uncached(std::span<const Copy> list) {
   const auto stream = [](std::uint8_t* to, const std::uint8_t* from) {
     _mm_stream_si128(reinterpret_cast<__m128i*>(to), _mm_loadu_si128(reinterpret_cast<const __m128i*>(from)));
   };
+  _mm_sfence();  // or a ring's reader could see these stores before the one that withdrew the slot
   bool stitched = false;
   for (auto each = list.begin(); each != list.end(); ++each) {
     std::uint8_t* const to = each->first;
