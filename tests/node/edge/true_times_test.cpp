@@ -507,6 +507,11 @@ TEST(TrueTimes, RoundedPicturesWithNoReportsPlayWithTheirSound) {
   EXPECT_EQ(Take({.rate = "29.97", .picture_rounded = true}, 1).judge().needless, 0) << "it is muted";
 }
 
+TEST(TrueTimes, KnownIssueRoundedPicturesAtOtherRatesPlayWithTheirSound) {
+  const test::KnownIssue issue("it is muted");
+  EXPECT_EQ(Take({.rate = "60", .picture_rounded = true}, 1).judge().needless, 0) << "it is muted";
+}
+
 TEST(TrueTimes, OfAFileWithRoundedPicturesThatIsJoinedAnywhere) {
   expect_true(exact_sound, [](Drawn& drawn, Dice& dice) {
     drawn.rate = dice.between(0, 1) < 0.5 ? "29.97" : "59.94";
