@@ -33,6 +33,7 @@ pb::Blemish narrowed(const pb::Blemish& run, const Frames& lost) {
   part.set_first_frame(boost::icl::first(lost));
   part.set_last_frame(boost::icl::last(lost));
   part.set_frames(boost::icl::length(lost));
+  if (part.last_frame() != run.last_frame()) part.clear_next_source();
   if (run.first_offset() == run.end_offset()) return part;
   if (part.first_frame() != run.first_frame()) part.clear_first_offset();
   if (part.last_frame() != run.last_frame()) part.clear_end_offset();

@@ -32,6 +32,7 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
   forget(key);
   Salvo& salvo = salvos_[key] = {.opens = opens, .bound = result.time, .alone = alone, .turn = entry};
   turns_ = std::max(turns_, entry);
+  const bool is_logged = context_.state.history().knows(key);
   for (const RouteResult& route : result.routes) {
     if (!is_pending(route.state) || route.destination == kNoDestination) continue;
     for (const ProcessId node : context_.plant.destinations[route.destination].nodes()) {
@@ -39,7 +40,13 @@ Picker::Salvo& Picker::add(SalvoKey key, const SalvoResult& result, PlantTime op
       open_[route.destination].push_back(key);
     }
     for (const Take& take : context_.state.timeline(route.destination).takes) {
-      if (take.immediate && !take.is_open() && take.entry < entry && take.place <= route.frame)
+      if (take.place > route.frame) break;
+      // An earlier leader may have let a cue in ahead of it.
+      const bool is_cue = is_logged && !take.immediate && !take.repair && take.entry > entry;
+      if (const auto cue = is_cue ? context_.state.history().record(take.key) : nullptr;
+          cue && cue->result.time < result.time)
+        salvo.after = std::max(salvo.after, cue->result.time + 1ns);
+      if (take.immediate && !take.is_open() && take.entry < entry)
         salvo.after = std::max(salvo.after,
                                due_at(context_.plant.destinations[route.destination], take.place - 1) + 1ns);
     }
@@ -114,16 +121,34 @@ PlantTime Picker::last_bound(const SalvoRequest& request) {
   return last;
 }
 
-bool Picker::may_pass(const SalvoRequest& cue) {
+std::set<SalvoKey> Picker::passing(const SalvoRequest& cue) {
   find_all();
-  const auto may_be_sooner = [&](SalvoKey key) {
-    const Salvo& salvo = salvos_.at(key);
-    return salvo.alone && !salvo.picked && *cue.frame <= frame_from(salvo.bound, context_.plant.house_rate);
-  };
-  return !open_.empty() && std::ranges::any_of(cue.routes, [&](const RouteRequest& route) {
-    const auto open = open_.find(route.destination);
-    return open != open_.end() && std::ranges::any_of(open->second, may_be_sooner);
-  });
+  std::set<SalvoKey> keys;
+  for (std::size_t i = 0; !open_.empty() && i < cue.routes.size(); ++i) {
+    const auto open = open_.find(cue.routes[i].destination);
+    if (open == open_.end()) continue;
+    for (const SalvoKey key : open->second) {
+      const Salvo& salvo = salvos_.at(key);
+      if (!salvo.picked && *cue.frame < frame_from(salvo.bound, context_.plant.house_rate)) keys.insert(key);
+    }
+  }
+  return keys;
+}
+
+bool Picker::may_pass(const SalvoRequest& cue) { return !passing(cue).empty(); }
+
+// A salvo that only this leader can pick comes after the cue, and not on its instant, where it would be the
+// earlier of the two. Any other may have a pick already, so the log must have its place before it has the
+// cue.
+void Picker::make_way(const SalvoRequest& cue) {
+  for (const SalvoKey key : passing(cue)) {
+    Salvo& salvo = salvos_.at(key);
+    if (salvo.own && !salvo.alone) {
+      salvo.after = std::max(salvo.after, frame_start(*cue.frame, context_.plant.house_rate) + 1ns);
+    } else {
+      give_up(key, salvo, context_.self);
+    }
+  }
 }
 
 void Picker::on_ready(ProcessId node, const pb::Ready& ready) {
@@ -180,10 +205,26 @@ void Picker::decide(SalvoKey key, Salvo& salvo) {
     for (const auto& [node, party] : salvo.parties) salvo.last_call += 2 * way_to(node);
     tell(key, salvo);
   } else if (context_.steady() >= salvo.last_call) {
-    name(key, salvo,
-         {salvo.bound, Picked::BOUND, awaited == salvo.parties.end() ? context_.self : awaited->first},
-         salvo.own);
+    give_up(key, salvo, awaited == salvo.parties.end() ? context_.self : awaited->first);
   }
+}
+
+// One that an earlier leader may have picked is dated by the salvos before it, so those go first.
+void Picker::give_up(SalvoKey key, Salvo& salvo, ProcessId awaited) {
+  if (salvo.picked) return;
+  std::set<SalvoKey> earlier;
+  for (const auto& [node, party] : salvo.parties) {
+    for (std::size_t i = 0; !salvo.own && i < party.destinations.size(); ++i) {
+      for (const SalvoKey other : open_.at(party.destinations[i])) {
+        if (salvos_.at(other).turn < salvo.turn) earlier.insert(other);
+      }
+    }
+  }
+  for (const SalvoKey other : earlier) {
+    give_up(other, salvos_.at(other), awaited);
+    if (!salvos_.at(other).picked) return;
+  }
+  name(key, salvo, {salvo.bound, Picked::BOUND, awaited}, salvo.own);
 }
 
 // As it is measured. The margin is at least enough for a follower's copy, in case the leader fails between
@@ -264,15 +305,21 @@ Picker::Choice Picker::soonest(const Salvo& salvo) const {
 }
 
 // The soonest instant that a node which was not heard may hold. If the salvo had a later one, that node's
-// route could turn out to have cut before it. But it must keep its place behind the takes before it.
+// route could turn out to have cut before it. But it must keep its place behind the salvos before it.
 PlantTime Picker::soonest_unheard(SalvoKey key, const Salvo& salvo) const {
   PlantTime time = salvo.opens;
   for (const auto& [node, party] : salvo.parties) {
     for (const DestinationId id : party.destinations) {
       for (const Take& take : context_.state.timeline(id).takes) {
         if (take.key == key) break;
-        time = std::max(time,
-                        due_at(context_.plant.destinations[id], take.place - (take.immediate ? 1 : 0)) + 1ns);
+        const auto record = take.repair ? nullptr : context_.state.history().record(take.key);
+        if (!record) continue;
+        const auto other = salvos_.find(take.key);
+        const PlantTime dated =
+            other != salvos_.end() && other->second.picked ? other->second.dated : record->result.time;
+        const PlantTime placed = due_at(context_.plant.destinations[id], take.place - 1) + 1ns;
+        const bool is_later_cue = !salvo.own && take.entry > salvo.turn;
+        time = std::max(time, take.immediate ? std::min(dated, placed) : dated + (is_later_cue ? 1ns : 0ns));
       }
     }
   }
@@ -313,10 +360,11 @@ void Picker::name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes) {
   picked.set_made(epoch_ns(context_.time()));
   picked.set_cause(choice.cause);
   picked.set_node(choice.node);
+  PlantTime dated = time;
   if (choice.cause == Picked::BOUND && (salvo.alone || !salvo.own)) {
-    const PlantTime unheard = soonest_unheard(key, salvo);
-    picked.set_soonest_time(epoch_ns(unheard));
-    picked.set_soonest_frame(frame_from(unheard, context_.plant.house_rate).value);
+    dated = soonest_unheard(key, salvo);
+    picked.set_soonest_time(epoch_ns(dated));
+    picked.set_soonest_frame(frame_from(dated, context_.plant.house_rate).value);
   }
   const bool has_waited = !salvo.called_off && (salvo.own || time == salvo.bound);
   for (const auto& [node, party] : salvo.parties) {
@@ -333,6 +381,7 @@ void Picker::name(SalvoKey key, Salvo& salvo, Choice choice, bool tells_nodes) {
   };
   if (!proposals_.propose(entry, close)) return;
   salvo.picked = time;
+  salvo.dated = dated;
   if (tells_nodes) tell(key, salvo);
   if (!salvo.called_off && !salvo.closed) keep_order(key, salvo);
 }

@@ -4,6 +4,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "registry/core/proposals.h"
 
@@ -27,9 +28,10 @@ class Picker {
   PlantTime last_bound(const SalvoRequest& request);
   bool concerns(const SalvoRequest& request) { return last_bound(request) != PlantTime{}; }
 
-  // Whether a lone node may already have picked a frame before that cue's, of which the log would then not
-  // know.
+  // Whether an open salvo for a cue's destinations may be picked for a sooner frame than the cue's, though
+  // its bound is later.
   bool may_pass(const SalvoRequest& cue);
+  void make_way(const SalvoRequest& cue);  // which is about to be proposed all the same
 
   void on_ready(ProcessId node, const pb::Ready& ready);
 
@@ -62,6 +64,7 @@ class Picker {
     std::map<SalvoKey, PlantTime> passed_by;  // later salvos for its destinations that were picked first
     SteadyTime last_call;
     std::optional<PlantTime> picked;
+    PlantTime dated;           // the instant that its record then gets
     bool asked_again = false;  // its lone node
     bool called_off = false;
     bool closed = false;
@@ -73,10 +76,12 @@ class Picker {
   };
 
   void find_all();
+  std::set<SalvoKey> passing(const SalvoRequest& cue);
   Salvo& add(SalvoKey key, const SalvoResult& result, PlantTime opens, bool alone, Revision entry);
   void release(SalvoKey key, Salvo& salvo);
   bool has_ready_twins(const Salvo& salvo, ProcessId node) const;
   void decide(SalvoKey key, Salvo& salvo);
+  void give_up(SalvoKey key, Salvo& salvo, ProcessId awaited);
   Nanos way_to(ProcessId node) const;
   bool is_awaited(const Salvo& salvo, ProcessId node) const;
   Choice soonest(const Salvo& salvo) const;

@@ -78,7 +78,7 @@ void RequestTracker::submit(SalvoRequest request, SalvoCallback done) {
   }
   apply_limits(request);
   if (!request.dry_run && !context_.state.history().knows(digest(request.id))) {
-    if (request.span || !is_beyond_limits(request))
+    if (request.span || !(is_beyond_limits(request) || is_lock_beyond_limits(context_, request)))
       return wait_for_entry(std::move(request), false, std::move(done));
     done = leave_id_free(request, std::move(done));
     if (!context_.state.history().knows(digest(request.id)))
@@ -305,7 +305,7 @@ void RequestTracker::answer_once_named(const OpenRequest& open) {
   const std::string& id = open.request().id;
   open_.add(
       id, open.deadline(), open.done, [this, id] { return on_record(context_, id); },
-      [this, open = open]() mutable { open.reassure(context_); }, !open.request().frame);
+      [this, open = open]() mutable { open.reassure(context_); });
 }
 
 void RequestTracker::answer_without_entry(const OpenRequest& open) {

@@ -18,6 +18,8 @@ bool is_own(const pb::User& user, std::string_view who) {
   return who.ends_with(kOwnToken) && user_of(who) == user.name();
 }
 
+constexpr const char* kStopAnOverride = "stop a take that overrides a lock";
+
 bool may_override(const pb::User& user) { return user.may_override() || user.rank() == pb::User::ADMIN; }
 
 std::string check_user(const Context& context, const pb::User* user, Verb verb) {
@@ -82,6 +84,7 @@ std::string check_other_parts(const Plant& plant, const pb::User& user, const pb
     for (const pb::Span::Route& route : part.routes()) {
       if (!route.refusal().empty()) continue;
       if (std::string refusal = check_may_switch(user, route.destination()); !refusal.empty()) return refusal;
+      if (route.overrides() && !may_override(user)) return not_allowed(user, kStopAnOverride);
     }
   }
   return {};
@@ -95,7 +98,7 @@ std::string check_stop(const Context& context, const pb::User& user, const Recor
     if (std::string refusal = check_target(context.plant, user, route.destination, route.name);
         !refusal.empty())
       return fmt::format("{}, which is in salvo \"{}\"", refusal, salvo.result.id);
-    if (route.locked && !may_override(user)) return not_allowed(user, "stop a take that overrides a lock");
+    if (route.locked && !may_override(user)) return not_allowed(user, kStopAnOverride);
   }
   const std::string refusal =
       salvo.result.span ? check_other_parts(context.plant, user, *salvo.result.span) : "";
@@ -129,7 +132,7 @@ std::string check_saved(const Context& context, const pb::User& user, std::strin
   return not_allowed(user, fmt::format("change \"{}\", which {} saved", name, user_of(saved->who())));
 }
 
-std::string check_whole(const Context& context, const pb::User* user, const SalvoRequest& request) {
+std::string check_limits(const Context& context, const pb::User* user, const SalvoRequest& request) {
   const Verb verb = verb_of(request.intent);
   if (std::string refusal = check_user(context, user, verb); !refusal.empty()) return refusal;
   if (request.override_locks && !may_override(*user)) return not_allowed(*user, "override a lock");
@@ -145,6 +148,12 @@ std::string check_whole(const Context& context, const pb::User* user, const Salv
   for (const RouteRequest& route : request.routes) {
     if (std::string refusal = check_route(context, *user, route, false); !refusal.empty()) return refusal;
   }
+  return {};
+}
+
+std::string check_whole(const Context& context, const pb::User* user, const SalvoRequest& request) {
+  if (std::string refusal = check_limits(context, user, request); !refusal.empty()) return refusal;
+  const Verb verb = verb_of(request.intent);
   if (verb == Verb::lock) return check_reach_of_lock(context, *user, request);
   return verb == Verb::save || verb == Verb::erase ? check_saved(context, *user, subject_of(request.intent))
                                                    : "";
@@ -174,6 +183,13 @@ std::shared_ptr<const SalvoRequest> within_rights(const Context& context,
     route.asked.clear();
   }
   return std::make_shared<const SalvoRequest>(std::move(allowed));
+}
+
+bool is_lock_beyond_limits(const Context& context, const SalvoRequest& request) {
+  const Verb verb = verb_of(request.intent);
+  if ((verb != Verb::lock && verb != Verb::unlock) || request.caller.is_anyone()) return false;
+  const pb::User* user = user_behind(context, request.caller);
+  return user != nullptr && !check_limits(context, user, request).empty();
 }
 
 bool bears_on_rights(const SalvoResult& proposed, const SalvoRequest& request) {
