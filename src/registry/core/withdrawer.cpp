@@ -35,6 +35,12 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     const Destination& destination = context_.plant.destinations[id];
     const Take* take = context_.state.timeline(id).find(salvo.entry);
     assert(take != nullptr);
+    // Its node may hold a pick. Once it is withdrawn nobody would ask for that, or wait for it to answer.
+    if (take->is_open()) {
+      awaited_since = context_.steady();
+      hold_supported(id, *take);
+      continue;
+    }
     const TakeState said = reports_.of(id, *take).state;
     const PlantTime due = due_at(destination, take->frame);
     // A lock leaves a slow node the later frame that it was first given.
@@ -45,9 +51,6 @@ void Withdrawer::close_takes(const Record& salvo, SteadyTime& awaited_since, std
     bool left_to_node = false;
     if (stands) {
       settler_.hurry();
-    } else if (take->is_open()) {
-      // Its node may hold a pick. Once it is withdrawn nobody would ask for that, or wait for it to answer.
-      awaited_since = context_.steady();
     } else if (can_wait && said == TakeState::accepted && stranded_.may_have_aired(id, *take)) {
       left_to_node = true;
       left_stranded_.emplace(salvo.key, id);
