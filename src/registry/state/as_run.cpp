@@ -17,6 +17,7 @@ void note_held_frame(RouteResult& route, const pb::TakeReport& report) {
 void note_airing(RouteResult& route, const pb::TakeReport& report) {
   route.aired_from = decode_frame(report.frame());
   if (report.due() != 0) route.aired_at = decode_time(report.due());
+  route.ended_fallback = report.ended_fallback();
   for (int level = 0; level < report.to_size(); ++level) {
     const FlowId to = decode_flow(report.to(level));
     if (to == kKeepFlow) continue;
