@@ -143,9 +143,7 @@ void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const s
 void Replica::on_leading(LocalTime /*now*/, bool leading) {
   spdlog::info("this replica {}", leading ? "leads" : "no longer leads");
   follow_replay();
-  if (leading) {
-    leader_.on_elected();
-  } else {
+  if (!leading) {
     leader_.on_deposed();
     tracker.forward_all_again();  // that emptied the queue, and a hand-over may fail and leave it the lead
   }

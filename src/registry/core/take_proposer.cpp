@@ -141,7 +141,8 @@ std::optional<Wait> TakeProposer::consider(ForwardedRequest forwarded, Nanos wai
     return wait(node);
   }
   if (!armed && can_open(*forwarded.request, plan) &&
-      (follows_open || is_better_open(plan) || should_arm(*forwarded.request, plan)) &&
+      (follows_open || (plan.armable && !plan.flooded && (plan.wide || context_.plant.pick_frames)) ||
+       should_arm(*forwarded.request, plan)) &&
       keep_behind_cues(*forwarded.request, plan)) {
     propose_open(forwarded, std::move(plan));
     return std::nullopt;
@@ -216,14 +217,6 @@ bool TakeProposer::should_arm(const SalvoRequest& request, const Plan& plan) {
     return true;
   if (has_twins(context_.plant, plan)) return !forces_absent_source(request, plan);
   return !plan.flooded && !forces_absent_source(request, plan) && !trusts_forecast(context_, request, plan);
-}
-
-// A new leader gets all the requests that waited for it at once, and their entries then take longer than any
-// margin has seen. A lone node's pick needs no margin, and costs the take no time.
-bool TakeProposer::is_better_open(const Plan& plan) const {
-  constexpr Nanos kBacklogLasts = 100ms;
-  const bool in_backlog = plan.alone && context_.steady() < elected_ + kBacklogLasts;
-  return plan.armable && !plan.flooded && (plan.wide || in_backlog || context_.plant.pick_frames);
 }
 
 // Its nodes must be able to fetch at once, and all be given one instant.

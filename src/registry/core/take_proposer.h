@@ -32,7 +32,6 @@ class TakeProposer {
 
   bool propose(const ForwardedRequest& forwarded, Plan plan, bool repair, std::function<void()> settled = {});
   bool has_left_unjudged(std::uint64_t call) const { return unjudged_.contains(call); }
-  void on_elected() { elected_ = context_.steady(); }
   void on_deposed() { knows_backfill_ = false; }
 
  private:
@@ -42,7 +41,6 @@ class TakeProposer {
   bool second_at_once(const ForwardedRequest& forwarded);  // returns whether it did
   bool forces_absent_source(const SalvoRequest& request, const Plan& plan);
   bool can_open(const SalvoRequest& request, const Plan& plan);
-  bool is_better_open(const Plan& plan) const;
   PlantTime last_cue(const Plan& plan, PlantTime until) const;
   bool keep_behind_cues(const SalvoRequest& request, Plan& plan);
   void propose_open(const ForwardedRequest& forwarded, Plan plan);
@@ -61,7 +59,6 @@ class TakeProposer {
   // Calls that can be neither accepted nor rejected, and end as unknown. They must not overtake later ones.
   std::map<std::uint64_t, SteadyTime> unjudged_;
   bool knows_backfill_ = false;  // of earlier leaders' salvos
-  SteadyTime elected_;
 };
 
 }  // namespace fabric::registry

@@ -246,26 +246,6 @@ TEST(NewLeader, ABigSalvoThatWaitedForItsElectionCutsOnItsFrame) {
   EXPECT_GE(elected, 10);
 }
 
-// The pause stands for the work of a big salvo that waited beside it.
-TEST(NewLeader, ATakeThatWaitedForItsElectionCutsOnItsFrameThoughItsEntryIsHeldUp) {
-  Rig rig;
-  rig.start();
-  const ProcessId lost = rig.leader();
-  const ProcessId via = rig.follower();
-  const auto leads = [&](ProcessId id) { return id != lost && rig.registry(id).log().leading(); };
-  rig.sim.set_paused(lost, true);
-  rig.on(via, [&](LocalTime now) {
-    rig.registry(via).submit(now, {.id = "a", .routes = {rig.route("mon1", "cam2")}}, [](const Answer&) {});
-  });
-  while (std::ranges::none_of(rig.plant.replicas, leads)) rig.run(100us);
-  for (const ProcessId id : rig.plant.replicas) rig.sim.set_paused(id, true);
-  rig.run(40ms);
-  for (const ProcessId id : rig.plant.replicas) rig.sim.set_paused(id, false);
-  rig.run(1s);
-  EXPECT_EQ(rig.playing("mon1"), "cam2 cam2");
-  EXPECT_FALSE(rig.lookup("a")->routes.at(0).rescheduled);
-}
-
 // The wall is 60 ms from the hub, where the registry is.
 constexpr std::string_view kFarWall = R"(
   house_rate = 50
