@@ -80,6 +80,7 @@ Each page records a design decision: the problem, the options with their figures
 - [A salvo's timeline, and what was taken out of it](take-timeline.md), with [`take-timeline`](../experiments/take-timeline)
 - [What held takes up on a calm Larkspur](late-takes.md), with [`late-takes`](../experiments/late-takes)
 - [Standby sources](standby.md)
+- [Why salvos failed on starved machines](starved-takes.md)
 - [One state machine for a take](take-states.md)
 - [An as-run log that lasts](as-run-log.md)
 - [Each node's account in the as-run log](as-run-accounts.md)

@@ -27,8 +27,7 @@ The console still asks a second replica after 60 ms. A panel has one connection 
 An election takes three round trips. So it is worth holding once the leader has been silent for about as long, but only if a request is waiting: otherwise nothing is gained.
 A follower that holds a request now stands after a heartbeat and two round trips, which is 22 ms at Larkspur, and asks the voters to judge by the same.
 
-- Twice the longest stall of the last 15 to 30 s counts in place of the round trips, if it is more. The follower's own stalls count as well as its leader's: hosts share their weather, and that doubles the samples.
-  It also keeps a stall of the whole machine from deposing anyone.
+- Twice the longest stall of the last 15 to 30 s counts in place of the round trips, if it is more, [up to a limit](#one-stall-set-the-wait). The follower's own stalls count as well as its leader's: hosts share their weather, and that doubles the samples.
 - A voter that still hears the leader refuses, as before.
 - There is no hurry in the first 2 s of a term, so that a new leader's extra work brings on no second election.
 
@@ -53,6 +52,20 @@ In three pairs, 77%, 53% and 66% of single takes failed before, and 40%, 65% and
 
 With a node frozen for 700 ms under a salvo that requires all, operators sent 925 requests for 855 salvos before, and 855 after.
 In `runaway-client`, where the replicas themselves are starved and so say nothing, they sent 1,134 for 1,000 against 1,085, and 77% of frames were clean against 80% (one seed).
+
+## One stall set the wait
+
+On real processes the slowest take still needed 161 to 199 ms. A trace of three replicas on four CPUs showed why: some replica always had a stall of 25 to 50 ms in the last half minute, and so the wait was 54 to 107 ms, never 22.
+An election needs both followers, so the worse one counts.
+
+The wait for stalls is now at most 30 ms, about what an election costs, unless leaders have twice stalled for longer. A follower leaves out the time for which it was held up itself, which is what keeps a whole machine's stall from deposing anyone.
+The weather above still causes no election, and a leader that stalls for 60 ms every 0.7 s is deposed twice at most. A fixed 22 ms was not built: most of that weather's pauses would depose a leader, and its open salvos would then wait for every node's promise.
+
+**The gain is again not shown on real processes, and the aim of 100 ms is probably missed:** a killed leader already costs 92. In three pairs of six freezes, the slowest big salvo took 186, 121 and 123 ms before, and 146, 177 and 125 after.
+The host stalled for 0.2 to 9 s of each 18 s, and for longest in the slower of each pair.
+
+I guessed that singles miss their frame behind a new leader's backlog, and had their nodes pick for its first 100 ms. But without that, no single of the 18 freezes was late just then, so it was taken out.
+Several were late about 600 ms after the freeze, when the old leader woke. That was not traced.
 
 ## A take behind a salvo that requires all
 
