@@ -95,7 +95,7 @@ The search from seed 1,799,595,580,000,000 gave these, all with `pick_frames`. O
 A salvo with a cue between its forecast and its bound is now armed or forecast. What that costs in time was not measured.
 
 The search meets these too seldom to show that they are gone, so [a denser draw](../experiments/picking/crowded.py) puts four crowds of takes, cues, stalls and failovers in each run.
-Before these fixes 16 of its first 100 seeds failed, some by a cause in arming. After them 1 of its first 700 did, by a fault of the judge, which looked for a picked cut on its bound.
+Before these fixes 16 of its first 100 seeds failed, some by a cause in arming. After them 1 of its first 1,200 did, by a fault of the judge, which looked for a picked cut on its bound.
 
 Three first fixes were wrong or needless.
 
