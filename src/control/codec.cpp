@@ -31,6 +31,7 @@ Take decode(const pb::Take& take) {
           .route = take.route(),
           .tags = fabric::decode(take.tags()),
           .opens = decode_time(take.opens()),
+          .instant = decode_time(take.instant()),
           .alone = take.alone(),
           .early = take.early()};
 }
@@ -333,6 +334,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_awaited(take.awaited);
   encode(take.tags, *out.mutable_tags());
   out.set_opens(epoch_ns(take.opens));
+  out.set_instant(epoch_ns(take.instant));
   out.set_alone(take.alone);
   out.set_early(take.early);
 }

@@ -60,6 +60,7 @@ struct Take {
   // An open take's entry only bounds its frame, by this instant and `frame`. It cuts on the one that is
   // picked, and is open until the log holds that (docs/salvo-protocol.md).
   PlantTime opens;
+  PlantTime instant;   // only in a log of format 6: of a cue that an open take may pass
   bool alone = false;  // its salvo has one node, which picks for itself
   bool early = false;  // a pick has given it `frame`, and its salvo's record may have another
 
@@ -153,18 +154,23 @@ inline void fold(Timeline& timeline, const Take& take, PlantTime due) {
 // it move to that place too, where it takes their levels over. They keep their frames, as if they had been
 // rescheduled. So whichever order picks come in, a node and the log end with the same timeline. `moved` is
 // called for each of those others. The leader picks no frame that would pass a cue, but it may a repair.
+// A pick of format 6 gives its `time`, and also passes the cues on that frame that are for later instants.
 template <class Moved>
-void bring_forward(Timeline& timeline, Revision entry, FrameNumber frame, Moved moved) {
+void bring_forward(Timeline& timeline, Revision entry, FrameNumber frame, Moved moved,
+                   PlantTime time = PlantTime::max()) {
   const auto own = std::ranges::find(timeline.takes, entry, &Take::entry);
   if (own == timeline.takes.end()) return;
   own->frame = std::min(own->frame, frame);
   if (own->place < frame) return;
+  const auto is_later = [&](const Take& take) {
+    return take.place > frame || (!take.immediate && take.place == frame && take.instant > time);
+  };
   for (auto take = timeline.takes.begin(); take <= own; ++take) {
     if (!take->immediate || (take != own && take->place <= frame)) continue;
     take->place = frame;
     if (take != own) moved(*take);
     auto to = take;
-    while (to != timeline.takes.begin() && to[-1].place > frame) --to;
+    while (to != timeline.takes.begin() && is_later(to[-1])) --to;
     std::rotate(to, take, take + 1);
   }
 }

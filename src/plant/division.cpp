@@ -53,7 +53,6 @@ void Division::add_region(const Fields& entry) {
   for (const std::string& name : entry.names("name")) {
     if (parts_.size() == kMaxRegions)
       entry.fail("name", fmt::format("a plant has {} regions at most", kMaxRegions));
-    if (name == "*") entry.fail("name", "\"*\" stands for every region in Fabric-Region");
     check_folder_name(entry, name);
     add_name(entry, name, numbers_);
     Part& part = parts_.emplace_back(Part{entry});

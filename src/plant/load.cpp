@@ -144,6 +144,10 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
   std::optional<Division> division;
   if (root.has("region")) division.emplace(root);
   if (!division && !text.region.empty()) root.fail("region", "the file names none");
+  if (division && std::ranges::count(division->addresses(), "*", &RegionAddress::name) != 0) {
+    plant.edition.objections.emplace_back(
+        R"(a region is called "*", which stands for every region in Fabric-Region)");
+  }
   const std::uint16_t region = division ? division->number_of(text.region) : 0;
   const Fields own = division ? division->root_of(region) : root;
   const std::uint64_t own_seed = division ? seed_of_region(seed, region) : seed;

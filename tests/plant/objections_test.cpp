@@ -58,5 +58,17 @@ TEST(LinkTiming, IsTheSameForAnInjectedDelayAndAStatedLatencyAndOmitsAHiddenOne)
   EXPECT_EQ(timing(R"(hidden_delay = "6ms")"), LinkTiming{});
 }
 
+TEST(Objections, ARegionCalledStarIsRefusedOnlyInANewFile) {
+  const std::string text = R"(
+    house_rate = 50
+    region = [{ name = "*" }]
+    registry = [{ name = "reg", region = "*" }]
+    node = [{ name = "desk", region = "*" }]
+    link = [{ a = "reg", b = "desk", plane = "red" }]
+  )";
+  EXPECT_THAT(parse_plant({"star.toml", text, {}, "*"}, 1).edition.objections,
+              ElementsAre(HasSubstr("stands for every region")));
+}
+
 }  // namespace
 }  // namespace fabric

@@ -130,7 +130,6 @@ TEST(View, LendsWhatOthersCouldAskOfALink) {
 TEST(View, MistakesAreNamed) {
   expect_mistake({}, "choose one with --region", "");
   expect_mistake({}, "unknown region \"esat\" (did you mean \"east\"?)", "esat");
-  expect_mistake({{"name = \"{region}\"", "name = \"*\""}}, "stands for every region");
   expect_mistake({{"region = \"north\"", ""}}, "region: this key is required");
   expect_mistake({{"name = \"north-reg\"", "name = \"north-reg{,2}\""}}, "but \"north\" has 2");
   expect_mistake({{"name = \"north-reg\"", "name = \"east-reg1\""}}, "\"east-reg1\" is used twice");

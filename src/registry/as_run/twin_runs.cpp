@@ -32,7 +32,8 @@ pb::Blemish narrowed(const pb::Blemish& run, const Frames& lost) {
   part.clear_gaps();
   part.set_first_frame(boost::icl::first(lost));
   part.set_last_frame(boost::icl::last(lost));
-  part.set_frames(boost::icl::length(lost));
+  // A journal of stored format 6 lists no gaps, and only counts the frames.
+  part.set_frames(std::min<std::int64_t>(boost::icl::length(lost), run.frames()));
   if (part.last_frame() != run.last_frame()) part.clear_next_source();
   if (run.first_offset() == run.end_offset()) return part;
   if (part.first_frame() != run.first_frame()) part.clear_first_offset();
@@ -50,6 +51,7 @@ std::optional<pb::Blemish> common_part(const pb::Blemish& first, const pb::Blemi
                      std::min(run.mark(), static_cast<std::uint32_t>(Mark::no_routes_yet) + 1));
   };
   pb::Blemish part = narrowed(weight(first) >= weight(second) ? first : second, lost);
+  part.set_frames(std::min({part.frames(), first.frames(), second.frames()}));
   const auto is_all_told = [](const pb::Blemish& run, const pb::Blemish& other) {
     return (run.ended() || run.cleared()) && run.last_frame() <= other.last_frame();
   };

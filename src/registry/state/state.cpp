@@ -33,6 +33,7 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
   history_.forget_touched();
   if (entry.has_annex() || entry.has_lamps() || entry.has_vote()) return {};
   ++revision_;
+  format_ = entry.format();
   if (entry.has_naming()) naming_ = entry.naming();
   switch (entry.kind_case()) {
     case pb::Entry::kCatalog:
@@ -142,7 +143,16 @@ void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) cons
     const auto salvo = history_.record(other->key);
     if (salvo && salvo->result.time > named) before = other;
   }
-  timeline.takes.insert(before, std::move(take));
+  const auto added = timeline.takes.insert(before, std::move(take));
+  if (format_ != kFirstFormatOfPicks) return;
+  // Its picks are ordered against the cues on their frame by these instants.
+  if (!added->immediate && !added->repair &&
+      std::any_of(added, timeline.takes.end(), std::mem_fn(&Take::is_open)))
+    added->instant = named;
+  for (auto cue = timeline.takes.begin(); added->is_open() && cue != added; ++cue) {
+    if (const auto salvo = cue->immediate || cue->repair ? nullptr : history_.record(cue->key))
+      cue->instant = salvo->result.time;
+  }
 }
 
 std::uint16_t State::notice_of(const pb::SalvoEntry& entry, DestinationId destination,

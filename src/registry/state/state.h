@@ -17,10 +17,10 @@ namespace fabric::registry {
 // Every entry and snapshot states this. It names both their layout and the rules by which an entry applies,
 // so raise it in any release that changes either. A replica stops at a later one, since it would otherwise
 // come to differ from the others unseen.
-inline constexpr std::uint32_t kStoredFormat = 6;
+inline constexpr std::uint32_t kStoredFormat = 7;
 
 // Formats since this one have only added fields, and an entry without them applies as it always did. So a new
-// rule must hang on a new field. Earlier formats are for registry/migration.
+// rule must hang on a new field, or on the entry's format. Earlier formats are for registry/migration.
 inline constexpr std::uint32_t kFirstLiveFormat = 3;
 
 constexpr bool is_live_format(std::uint32_t format) {
@@ -103,7 +103,7 @@ class State {
   Overrides freeze_overrides() { return overrides_.freeze(); }
 
  private:
-  TakeChanges takes() { return {schedule_, history_, settings_, closing_, revision_}; }
+  TakeChanges takes() { return {schedule_, history_, settings_, closing_, revision_, format_}; }
 
   Changed apply_catalog(const pb::CatalogEntry& entry, PlantTime made);
   Changed apply_salvo(const pb::SalvoEntry& entry);
@@ -155,6 +155,7 @@ class State {
 
   HistoryLimits limits_;
   Revision revision_ = 0;
+  std::uint32_t format_ = kStoredFormat;  // of the entry that is being applied
   std::uint64_t lineage_ = 0;
   pb::Naming naming_;
   Schedule schedule_;

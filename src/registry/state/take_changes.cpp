@@ -78,8 +78,9 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
         const FrameNumber frame = decode_frame(entry.frames(i));
         take->early = true;
         take->named_by = revision_;
-        return bring_forward(timeline, record->entry, frame,
-                             [&](Take& earlier) { earlier.named_by = revision_; });
+        return bring_forward(
+            timeline, record->entry, frame, [&](Take& earlier) { earlier.named_by = revision_; },
+            has_first_pick_rules_ ? schedule_.due(route.destination, frame) : PlantTime::max());
       }
       take->frame = decode_frame(entry.frames(i));
       if (!take->aired) note_new_frame(route, *take, cause_of_miss(entry, i));
@@ -126,7 +127,9 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
     const Take* take = schedule_.find(route, record.entry);
     return take != nullptr && take->is_open();
   };
-  if (time > salvo.time || std::ranges::none_of(salvo.routes, is_open)) return;
+  const bool awaits_pick =
+      has_first_pick_rules_ ? salvo.outcome == Outcome::accepted : std::ranges::any_of(salvo.routes, is_open);
+  if (time > salvo.time || !awaits_pick) return;
   const bool is_sure = picked.soonest_time() == 0;
   salvo.frame = decode_frame(is_sure ? picked.frame() : picked.soonest_frame());
   salvo.time = is_sure ? time : decode_time(picked.soonest_time());
@@ -144,10 +147,15 @@ void TakeChanges::pick(const pb::AmendEntry::Picked& picked, Record& record) {
       for (auto later = take + 1; picked.holds_back_later() && later != timeline.takes.end(); ++later) {
         if (later->is_open()) later->opens = std::max(later->opens, time);
       }
-      // A route that is renamed has its salvo's place, like any other.
-      const FrameNumber cuts_on = std::min(take->frame, frame);
-      bring_forward(timeline, record.entry, first, [&](Take& earlier) { earlier.named_by = revision_; });
-      std::ranges::find(timeline.takes, record.entry, &Take::entry)->frame = cuts_on;
+      const auto rename = [&](Take& earlier) { earlier.named_by = revision_; };
+      if (has_first_pick_rules_) {
+        bring_forward(timeline, record.entry, frame, rename, time);
+      } else {
+        // A route that is renamed has its salvo's place, like any other.
+        const FrameNumber cuts_on = std::min(take->frame, frame);
+        bring_forward(timeline, record.entry, first, rename);
+        std::ranges::find(timeline.takes, record.entry, &Take::entry)->frame = cuts_on;
+      }
       if (!SABOTAGED("silent-takeover")) end_taken_over(route.destination, timeline);
     });
   }
@@ -164,12 +172,14 @@ void TakeChanges::end_taken_over(DestinationId destination, Timeline& timeline) 
   for (std::size_t i = timeline.takes.size(); i-- > 0;) {
     const Take& take = timeline.takes[i];
     if (take.place == take.frame || !take.immediate || take.is_open() || take.reschedules > 0) continue;
+    const auto cuts_sooner = [&](const Take& later) { return !later.is_open() && later.frame < take.frame; };
+    if (has_first_pick_rules_ && (take.early || !is_covered(timeline, take, cuts_sooner))) continue;
     const Record* salvo = drafts_.record(take.key);
     RouteResult* route = drafts_.take(take.key, destination, take.route);
     if (salvo == nullptr || route == nullptr || !is_pending(route->state)) continue;
     const FrameNumber first = schedule_.first_due(destination, salvo->result.time);
     const auto is_sooner = [&](const Take& later) { return !later.is_open() && later.place < first; };
-    if (!is_covered(timeline, take, is_sooner)) continue;
+    if (has_first_pick_rules_ ? route->rescheduled : !is_covered(timeline, take, is_sooner)) continue;
     route->levels = foresee(timeline, take);
     conclude(*route, {TakeState::replaced});
     timeline.takes.erase(timeline.takes.begin() + static_cast<std::ptrdiff_t>(i));
@@ -180,6 +190,13 @@ void TakeChanges::end_taken_over(DestinationId destination, Timeline& timeline) 
 // withdrawn it keeps the frame that it had, as any other does that cut on an earlier one.
 void TakeChanges::end(SalvoKey key, RouteResult& route, ReportedTake reported) {
   const FrameNumber had = route.frame;
+  // Those rules heed a held frame only in a report of what aired.
+  std::optional<pb::TakeReport> heeded;
+  if (has_first_pick_rules_ && reported.report != nullptr &&
+      (!has_aired(reported.state) || reported.report->to().empty())) {
+    heeded.emplace(*reported.report).clear_held_frame();
+    reported.report = &*heeded;
+  }
   conclude(route, reported);
   const auto salvo = route.frame < had ? history_.record(key) : nullptr;
   if (!salvo || route.frame != schedule_.first_due(route.destination, salvo->result.time)) return;

@@ -14,12 +14,20 @@ class Translation;
 using Changed = std::vector<DestinationId>;  // those whose timelines did
 using LostTakes = std::vector<pb::Unadopted::LostTake>;
 
+// Entries of this format keep its rules for picks, which differ from today's wherever it is named.
+inline constexpr std::uint32_t kFirstFormatOfPicks = 6;
+
 // Each public call is one whole change, and keeps the record and the timelines in step.
 class TakeChanges {
  public:
   TakeChanges(Schedule& schedule, History& history, Settings& settings, std::set<SalvoKey>& closing,
-              Revision revision)
-      : schedule_(schedule), history_(history), settings_(settings), closing_(closing), revision_(revision) {}
+              Revision revision, std::uint32_t format)
+      : schedule_(schedule),
+        history_(history),
+        settings_(settings),
+        closing_(closing),
+        revision_(revision),
+        has_first_pick_rules_(format == kFirstFormatOfPicks) {}
 
   Changed amend(const pb::AmendEntry& entry);
   Changed settle(const pb::SettleEntry& entry);
@@ -104,6 +112,7 @@ class TakeChanges {
   Settings& settings_;
   std::set<SalvoKey>& closing_;  // salvos with a take in that state
   Revision revision_;
+  bool has_first_pick_rules_;
   Drafts drafts_{history_};
   Changed changed_;
   std::optional<Settings::BySalvo> settings_by_salvo_;  // made when it is first needed

@@ -51,5 +51,16 @@ TEST(TwinsRuns, AreNoNewsWhenToldAgain) {
   EXPECT_EQ(runs.add(kOutput, 2, lost(500, 700)).of_both.size(), 1);
 }
 
+TEST(TwinsRuns, FromAJournalThatListsNoGapsKeepTheirCount) {
+  pb::Blemish by_fits = lost(500, 510);
+  by_fits.set_frames(3);
+  pb::Blemish whole = lost(490, 520);
+  whole.set_frames(31);
+  EXPECT_EQ(part_from(by_fits, 500).value_or(whole).frames(), 3);
+  TwinRuns runs;
+  runs.add(kOutput, 1, whole);
+  EXPECT_EQ(runs.add(kOutput, 2, by_fits).of_both.at(0).frames(), 3);
+}
+
 }  // namespace
 }  // namespace fabric::as_run
