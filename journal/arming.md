@@ -76,3 +76,8 @@ And the order of requests for one destination is a promise, on which undo and `r
 
 **`unfounded_refusal` under heavy weather.** With every process stalled for 40% of the time, for up to 2 s, each of four runs had it. All 40 listed charges were for "no path carries". Such stalls outlast a link's timeout of 160 to 640 ms, and the judge is not told of weather.
 So the leader probably says what it knows, but it refuses a take that would have cut a moment later. It now [waits 0.5 s](bugs/requests-that-wait.md#a-path-that-has-only-just-gone-down).
+
+## Other salvos
+
+An undo, or one route that requires all, is armed only in doubt. Where a salvo can be neither open nor armed, a fetch over a lossy link is given time for four tries at a lost packet, up to the link offset.
+For a long fetch or a big salvo of any kind, the routers on the way are told to join at once too, which is a *head start*.

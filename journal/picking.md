@@ -134,3 +134,20 @@ Its reader fell behind 14,863 times on its four CPUs, so many frames went unread
 
 Without `pick_frames`, a lone node was stopped for 1 s over three salvos. It woke on the old source, and played it for 4 to 8 frames, some 0.7 s after the frame of the first answer, in every round.
 The look-up then said `renamed` and gave the true frame, so P2 held. But the salvo was split: its other node had cut.
+
+## The rules for faults and other requests
+
+A forecast is in doubt for 5 to 60 s after a node has stalled or missed, a path has been late, or a link has lost packets or changed its delay.
+A salvo on one node is picked by that node unless it follows another open one.
+
+| Event | What happens |
+|---|---|
+| a node is cut off, or there is no leader | A node that hears no pick cuts on the bound. |
+| a node is not ready | The salvo gets its bound, and [that node may be late](../docs/salvos.md#a-slow-node). |
+| a new leader | It logs the pick that any node holds, and picks afresh only once all have promised to take none from an earlier leader (`models/pick.pml`). |
+| a node that may hold a pick is not heard | The salvo gets the soonest frame that could have been picked, and its routes are `renamed` to the bound. The node's report then gives their true frames, from its journal if it has restarted. |
+| a cue for a destination | None may lie between a pick and its bound, or a node that missed the pick would play them in another order (`models/open_cue.pml`). A new cue waits for the pick while it has time. After that the salvo follows it, or gets its bound if a pick may be out already. |
+| a later take for a destination | It is open too, or else waits. If it sets all the same levels and is picked first, the log and the first answer have the earlier route as `replaced` (`models/takeover.pml`). |
+| a cancel | It stops a salvo of several nodes that has no pick yet. Any other is *closing*, and is withdrawn only once it has its frame. |
+
+A salvo is never open if it names its frame, changes a setting, has a third-party destination, wakes an input, forces an absent source, must wait for room to fetch, or has a cue between its forecast and its bound.

@@ -76,3 +76,18 @@ In a shorter run of each (150,000 takes, the two long stalls, 15 s more), the st
   the two cases apart, since a silent node may be dead or only cut off, so undo now skips that destination and says why.
 - **The undo of a take that changed nothing set every level** (31002326, 31003796, 31008180, in the next 10,000 seeds). On the frame of a scheduled take it beat that take.
   It now sets only the levels that its salvo set.
+
+## What each event does to a timeline
+
+| Event | What happens |
+|---|---|
+| two takes on one frame | They fire together or not at all, and the later wins each level. |
+| an entry comes too late | A replica that cannot reach every node in time marks its push late. A late push fires nothing, and any timely one overrules it. |
+| a take misses | The leader waits up to 120 ms to hear from every node, then names one new frame for all who missed, with a wider margin. The take skips any level that a later one has cut. |
+| a cancel or lock in good time | The take is *withdrawn*. Its node reports whether it had cut, a second entry records that, and only then is the request answered. |
+| a cancel or lock near the frame, or after it | The take is *closing*: it stands if it cuts on that frame, and is withdrawn if not. So a salvo that is about to cut is not split. |
+| a cancel or lock after the plant's time has begun afresh or jumped | An earlier cue is closing until its node has been heard, since it may have cut. |
+| a saved salvo's take passes a lock | It *yields*: its node skips it, unless an unlock comes in time. |
+| a node fires a take before its withdrawal arrives | The registry puts the destination back by a salvo, `put-back-...`, which `GET /api/v1/history?who=registry` lists. |
+| a node restarts | It outputs marked black until a replica with a quorum sends its timelines. It leaves out a closing take whose frame has passed, unless the replica or the node's journal says that it cut. An unforced take that came due meanwhile fails if only its source is absent, and is known to have been since its frame. |
+| the plant's time goes back | A take that was under way, and whose frame is now over 1 s ahead, is *stranded*. It is settled if it cut, and withdrawn if it was closing. After 1.2 s any other is given a near frame, and new takes for its destination wait for that. |
