@@ -74,3 +74,13 @@ Each hello also names its sender's [edition](../docs/changing.md). Streams go by
 
 It first reads what was sent to it meanwhile, and gives its routers 15 ms in case they stalled too. An output whose take still lacks media then waits by itself, for no longer than the stall lasted,
 or 300 ms more if links may have gone down. After that the take misses, and the old source plays on. Frames that are over 100 ms late are left out ([journal](ready-at-the-frame.md)).
+
+## Rules of backfill and repair
+
+Keeping media doubles the cost of forwarding it, so a router leaves that to a process just upstream if the link is short, lightly used and clean.
+
+The oldest 60 ms and a round trip's worth leave at once, and the rest follows four times as fast as it plays. So a take waits no longer for a longer link offset.
+On a line that a few sources would fill, to outputs that all have one link offset of 200 ms or more, the flow's live media queues behind its backfill until it has caught up, and no part of it is sent twice. There, an output whose link offset is much longer than that of another on the same flow does wait longer ([journal](narrow-lines.md)).
+
+On a narrow or nearly full link, each request for a repair is answered once in a round trip.
+A repair would be too late for a take's first frames, so a lossy link with room to spare carries those two or three times.
