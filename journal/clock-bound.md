@@ -99,3 +99,8 @@ The whole 50 minutes of `leader-handover` simulates in 22 s of CPU on a shared m
 It also ran once for 50 minutes on real processes, with ordinary scheduling, on a machine at load 60 to 90 where other plants ran
 in real time. No frame was misaligned. **The drill failed** all the same: 98.03% of frames were clean, and stalls of 1 to 2 s that
 hit every route at once broke P6. Repeated on an idle machine, it passed with every frame clean.
+
+## The root and parents
+
+The root is the router with the fewest hops to the furthest source node. Where links of unstated delay part routers that are as central, the first in the plant file takes it back. The leader steers it by changes of at most 1 ppm, announced 2 s ahead.
+A parent is a router, unless another process is better by 4 us.

@@ -94,3 +94,12 @@ its own routes pay too. The first 4 ms of doubt are left alone, so that a noisy 
 Waiting for the links would have cost every stall of over 1 s another 0.6 s, since a link that silent was measured afresh. So a node's own gap of up to 3 s no longer counts as silence,
 and the next exchange settles it. Giving routers the same grace was a mistake: five seeds in about 5,000 then muted one frame when a router woke from
 a pause of 2.4 to 2.8 s, still trusting its old time (4100315 is kept).
+
+## After a gap
+
+From inside, a step forward looks like a stall. So after a gap of over 250 ms, a node sends and writes nothing until its links say which it was. That takes about 20 ms,
+or 0.6 s after a gap of over 3 s. Outputs that did run ahead pause for as long as the step, since no frame is written twice.
+
+If the whole plant's time goes back, everything carries on by the new time, and scheduled takes whose frames had yet to come keep them. A take that was under way is [given a near frame](take-states.md#what-each-event-does-to-a-timeline).
+
+A replica that has stalled or stepped confirms no status until a link has answered. After a step, or a gap of over 250 ms, it also names no frame and hands over the lead.
