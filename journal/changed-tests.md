@@ -1334,3 +1334,37 @@ A model that wrote none of them read the changes up to 01696e7d. It ran nothing.
 | `twins_differ` | **No.** It is still a lost frame that can be excused, and no breach of P2. Only a drill's own limits then catch it. |
 | a withdrawn take's frame may move to its bound | **No.** |
 | `hundred-larkspurs` has no breakaways | **No.** |
+
+## Read after 5102bbfb
+
+A model that wrote none of them read the changes up to dcef2dda. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| judge: `false_protection` for twins | **Looser than it need be.** One twin with two good planes makes `both` true of the merged stream. But the other twin now clears the charge even while it is dead, or lossy by another fault. `twins-protection` passes by this change alone. |
+| judge: `started_on_stopped` for twins | Looser, and justified: a living twin may have played the take. `twins-stopped-take` passes by this change alone. |
+| judge: the label of a frame that neither twin sent | Looser, and justified: no receiver sees it, and an old source that is sent is still charged. |
+| `twins-restart-together`, `twins-lack-new-media` | **Weaker.** They expected `undid_later` and `false_history`, and were changed to the charges that they now get. Nobody traced why, so neither fault is known to be gone. |
+| judge: `twins_differ` | Stricter: only a lone frame is excused. No test shows that, and P2 allows not even one. |
+| judge: a withdrawn take's bound, a cut on a pick, `cut_after_cancel`, undos | As strict. Each uses the frame that the record gives, as P2 does. All but the undo have a test that the fault is still charged. |
+| judge: a restart before a fallback | Looser by a frame and 8 ms, and justified: the node was down. |
+| judge: a `clear` line's source | Stricter. |
+| `heals` | Looser, and justified: P6 forbids `both` where a plane is too slow. A test shows that a plane which stays out is still charged. |
+| `across_check.cpp`: a node that starts on a route | Looser, and within P2, since the record gives the frame and the output shows it. Any mishap nearby excuses it, and not only that node's restart. |
+| `tenth.toml` is metered | As strict: its drills fetch cold sources as they did before standby was the default. But **none of them now tests that default**, and the search's plants are too small for it. |
+| The `wan` tunnel's threads; the judge's readers | The stated weather and the checks are the same. The tunnel adds less loss of its own, so figures from before and after cannot be compared. |
+| `NextGuest`, `ARenamedSender`, `nmos_node.RenamedSender` | Looser in what must play, and stricter in what must not. No promise covers it, and the changelog has the upgrade step. Guests in turn from one host to one port are now refused. |
+| `OfRoundedPicturesThatAloneDrift` | New, and allows 2 samples where the others allow 1.5. [Truncated timestamps would play 24 samples out](bugs/timestamps-that-the-filter-misreads.md), with no test. Both were muted before. The assumption about a sender's timestamps covers the second. |
+| `CoveredDeadSource.FailsACue` (847063f9, not declared) | New, and given a second's wait afterwards. So no test has a source that dies just as its cue is accepted. |
+| The packers' order | Looser, and justified: nothing promises an order between streams, and every byte is still compared. |
+| `OnOneFrameTheLaterInstantWins`; `OneThatMissedTakes`; `KeptLog`; `cli.Monitoring` | As strict. The first went with its rule, and a test and a model replace it. The alerts name things again. |
+| Other known issues that became ordinary; `cold-takes-on-a-narrow-line`; `scripts/soak` | Stricter, with the same events. The p99 is back, and the soak draws twins. |
+| guarantees: twins | Stricter, and no promise is weaker. The waiver is gone, though [the search and the full-size run](twins-at-scale.md#figures) still find wrong answers that are not traced. |
+
+### The clocks' new rules
+
+| Change | Can misaligned sound play as `proven`? |
+|---|---|
+| The limits on testimony in a crowd (ada8f10c) | **Yes, by the code.** They also hold back a witness's word that a link is blind, which has no slip in it. Without that word `find_strays` joins a site that has stepped to the plant, by its dead link. It takes over 128 records, a link under 100 Mbit/s, and a lost message, and lasts until the next repeat, about 0.25 s later. Limiting only `silent` testimony would close it. |
+| Outages in one silence are told as one; a blunt link tells of none | Only where no other clock can see the site, which is an assumption. The joined outage is cut short at 1.02 s. |
+| The root goes back across links of unstated delay (9aa035a9) | No way was found. It only begins a tenure in more cases, with the same waits and bounds. |
