@@ -98,6 +98,9 @@ Twins, hand-overs, changes of the plant file, jumps of time and real power cuts 
 **Format 5.** The build that released it wrote the four `format-5*` folders in `tests/independent/stored`, and was killed. Each opens whole. The eventful one gives the same as-run lines at all three replicas.
 A folder holds no keys, so CI sees only each venue's status. Once, with the old keys, a venue that had joined the old build dialled in to the new one, and another joined with the old build's invitation.
 
+**Format 6.** The five `format-6*` folders were made in the same way, by 5102bbfb, and each opens whole. The fifth holds picked salvos, bookings in four states, and two fallbacks.
+The replicas were killed before the second fallback, so only a node's journal has it, and it must reach each replica's as-run log.
+
 ## What was done about them
 
 | | Cause | Change | Left | Test |

@@ -15,7 +15,8 @@ set_property(TEST independent.LongSchedule PROPERTY PROCESSORS ${wide_cpus})  # 
 
 # Folders and backups that earlier releases wrote. Never write one again.
 foreach(release 0.3.0 0.5.0 0.6.0 0.6.0-rules-4 0.7.0 0.8.0 0.3.0-cue 0.5.0-cue 0.6.0-cue 0.7.0-cue
-                0.8.0-cue 0.8.0-eventful format-5 format-5-cue format-5-eventful format-5-users)
+                0.8.0-cue 0.8.0-eventful format-5 format-5-cue format-5-eventful format-5-users format-6
+                format-6-cue format-6-eventful format-6-users format-6-show)
   add_test(NAME independent.UpgradeFrom${release}
            COMMAND ${independent}.upgrade tests/independent/stored/${release}.tar.xz --fabric $<TARGET_FILE:fabric>
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

@@ -24,7 +24,7 @@ class Part(NamedTuple):
         return [self.source, self.destination, *self.processes]
 
 
-def table(kind: str, **keys: str) -> str:
+def table(kind: str, **keys: str | list[str]) -> str:
     return f"[[{kind}]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
 
 

@@ -8,6 +8,7 @@ import sys
 import tarfile
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +25,8 @@ SALVOS = ("cut", "bad", "cancelled", "tomorrow", "fired", "through")
 DELAY = "sources/venue1-cam8/audio-delay"
 KEPT = ("locks", "overrides", "saved", "saved/wall", "saved/all", DELAY)
 SOON = 20 * 25  # frames: long enough for the upgrade
+PICKED = ("picked-by-leader", "picked-by-node")
+DAY = 86_400  # seconds
 
 
 def api(plant: Plant, method: str, path: str, body: Json | None = None, via: str = REPLICA) -> Any:
@@ -266,6 +269,116 @@ def check_eventful(options: argparse.Namespace, folder: Path, said: Json, result
         plant.stop()
 
 
+def book(plant: Plant, name: str, destination: str, start: int, end: int, **more: Any) -> None:
+    """From and to so many seconds from now."""
+    second = now() // SECOND
+    times = {"start": f"{second + start}:0", "end": f"{second + end}:0"}
+    request = salvo(f"book-{name}", destination, "venue1-cam4", **times, **more)
+    answer = api(plant, "PUT", f"bookings/{name}", request)
+    if answer["outcome"] != "accepted":
+        raise RuntimeError(f"{name}: {answer}")
+
+
+def write_show(options: argparse.Namespace, folder: Path) -> None:
+    """A folder with picked salvos, bookings, and two fallbacks. Only a node's journal has the second."""
+    slate = table("source", name="slate", node="room1-node1")
+    tx = table("destination", name="tx", node="room1-node1", route="venue1-cam8", fallback=["slate", "black"])
+    folder.mkdir()
+    (folder / "plant.toml").write_text("pick_frames = true\n" + Trial.plant_text(slate) + tx)
+    plant = started(options.old, folder, options)
+    try:
+        all_live(plant)
+        book(plant, "over", "room1-mon5", 3, 8, then="venue1-cam6")
+        book(plant, "running", "room1-mon6", 3, 300 * DAY, description="Zoë's")
+        book(plant, "ahead", "room1-mon7", 200 * DAY, 201 * DAY, then="venue1-cam3")
+        book(plant, "dropped", "room1-mon8", DAY, 2 * DAY)
+        api(plant, "DELETE", "bookings/dropped")
+        routes = [{"destination": f"room1-mon{n}", "source": "venue1-cam5"} for n in (1, 2)]
+        accept(plant, "salvos", {"id": "picked-by-leader", "routes": routes})
+        accept(plant, "salvos", salvo("picked-by-node", "room1-mon3", "venue1-cam7"))
+        for name in PICKED:
+            if "pick" not in api(plant, "GET", f"salvos/{name}?phases=true")["phases"]:
+                raise RuntimeError(f"{name} was not picked")
+        kill_some(plant, ["venue1-node2"])
+        time.sleep(3)
+        plant.start("venue1-node2")
+        all_live(plant)
+        time.sleep(15)  # for every replica to write its as-run log
+        said: Json = {"show": show_of(plant, REPLICA), "as_run": as_run_of(plant, REPLICA)}
+        if not any(line["result"] == "fallback" for line in said["as_run"]):
+            raise RuntimeError("nothing fell back")
+        said["backup"] = api(plant, "GET", "admin/backup")
+        kill_some(plant, [REPLICA, *OTHER_REPLICAS])
+        unheard_from = now()
+        kill_some(plant, ["venue1-node2"])
+        time.sleep(3)
+        (folder / "said.json").write_text(json.dumps(said | {"unheard": [unheard_from, now()]}))
+    finally:
+        kill(plant)
+
+
+def show_of(plant: Plant, via: str) -> Json:
+    """What no later date changes, so only the terms of the bookings that have yet to end."""
+    salvos = [f"{kind}/{name}" for kind in ("salvos", "history") for name in PICKED]
+    show = {path: api(plant, "GET", path, via=via) for path in (*salvos, "bookings/over", "bookings/dropped")}
+    for path in ("bookings/running", "bookings/ahead"):
+        booking = api(plant, "GET", path, via=via)
+        show[path] = {key: booking[key] for key in ("owner", "start", "end", "description", "then")}
+        show[path]["routes"] = [[route["destination"], route["levels"]] for route in booking["routes"]]
+    for name in ("tx", *(f"room1-mon{n}" for n in (1, 2, 3, 4, 5, 8))):
+        show[f"the route of {name}"] = api(plant, "GET", f"destinations/{name}", via=via)["wanted"]
+    return show
+
+
+def check_show(options: argparse.Namespace, folder: Path, said: Json, results: dict[str, bool]) -> None:
+    plant = started(options.fabric, folder, options)
+    since, until = said["unheard"]
+
+    def has_unheard_fallback(via: str) -> bool:
+        lines = [line for line in as_run_of(plant, via) if line["result"] == "fallback"]
+        return any(since - SECOND < instant_of(line["time"]) < until for line in lines)
+
+    def plays(name: str, source: str | None) -> bool:
+        path = f"destinations/{name}"
+        return wait_for(lambda: bool(api(plant, "GET", path)["active"]["video"] == source), 60)
+
+    try:
+        for name in (REPLICA, *OTHER_REPLICAS):
+            show = show_of(plant, name)
+            for path, value in said["show"].items():
+                results[f"{path} is as it was at {name}"] = keeps(value, show[path])
+            copied = wait_for(partial(has_unheard_fallback, name), 60)
+            results[f"the fallback that only a journal had is logged at {name}"] = copied
+            lines = as_run_of(plant, name)
+            kept = all(any(keeps(old, new) for new in lines) for old in said["as_run"])
+            results[f"the as-run log has every line at {name}"] = kept
+        is_over = instant_of(said["show"]["bookings/running"]["end"]) < now()
+        booked = None if is_over else "venue1-cam4"
+        results["a booking plays until its end"] = plays("room1-mon6", booked)
+        if not is_over:
+            api(plant, "DELETE", "bookings/running")
+            results["it can be ended"] = plays("room1-mon6", None)
+        results["a route with fallbacks plays"] = plays("tx", "venue1-cam8")
+        kill_some(plant, ["venue1-node2"])
+        results["and falls back"] = plays("tx", "slate")
+    finally:
+        plant.stop()
+
+
+def check_bookings(options: argparse.Namespace, folder: Path, said: Json, results: dict[str, bool]) -> None:
+    """In a plant that is rebuilt from the backup alone."""
+    plant = restored(options, folder, said["backup"])
+    try:
+        for name in ("running", "ahead"):
+            old = said["show"][f"bookings/{name}"]
+            if now() < instant_of(old["end"]):  # a backup holds no others
+                new = api(plant, "GET", f"bookings/{name}")
+                is_same = all(old[key] == new[key] for key in ("start", "end", "description", "then"))
+                results[f"the backup has the booking {name}"] = is_same
+    finally:
+        plant.stop()
+
+
 def write_users(options: argparse.Namespace, folder: Path) -> None:
     """A folder with named users and invited venues, of which some are revoked."""
     secured = Secured(options.old, folder, options.base_port)
@@ -285,13 +398,18 @@ def check_users(options: argparse.Namespace, folder: Path, said: Json, results: 
         secured.plant.stop()
 
 
-def check_rebuild(options: argparse.Namespace, folder: Path, said: Json, results: dict[str, bool]) -> None:
+def restored(options: argparse.Namespace, folder: Path, backup: Json) -> Plant:
     folder.mkdir()
-    (folder / "plant.toml").write_text(said["backup"]["plant_file"]["toml"])
+    (folder / "plant.toml").write_text(backup["plant_file"]["toml"])
     plant = started(options.fabric, folder, options)
+    preview = api(plant, "POST", "admin/restore", backup)
+    api(plant, "POST", f"admin/restore?confirm={preview['log']['epoch']}", backup)
+    return plant
+
+
+def check_rebuild(options: argparse.Namespace, folder: Path, said: Json, results: dict[str, bool]) -> None:
+    plant = restored(options, folder, said["backup"])
     try:
-        preview = api(plant, "POST", "admin/restore", said["backup"])
-        api(plant, "POST", f"admin/restore?confirm={preview['log']['epoch']}", said["backup"])
         is_whole = wait_for(lambda: bool(backup_of(plant) == said["contents"]), 60)
         results["the plant can be rebuilt from its backup alone"] = is_whole and all_live(plant)
     finally:
@@ -371,6 +489,7 @@ def main() -> int:
     parser.add_argument("--cue", action="store_true", help="the folder holds just a scheduled salvo")
     parser.add_argument("--eventful", action="store_true", help="it is recovered, and its file changed")
     parser.add_argument("--users", action="store_true", help="it has named users and venues")
+    parser.add_argument("--show", action="store_true", help="it has picks, bookings and fallbacks")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, default=free_ports())
     options = parser.parse_args()
@@ -385,6 +504,8 @@ def main() -> int:
             write_eventful(options, folder)
         elif options.users:
             write_users(options, folder)
+        elif options.show:
+            write_show(options, folder)
         else:
             write_folder(options, folder)
         if options.store:
@@ -395,6 +516,9 @@ def main() -> int:
             check_cue(options, folder, said, results)
         elif "tokens" in said:
             check_users(options, folder, said, results)
+        elif "show" in said:
+            check_show(options, folder, said, results)
+            check_bookings(options, Path(root, "rebuilt"), said, results)
         elif "state" in said:
             check_eventful(options, folder, said, results)
             check_rebuild(options, Path(root, "rebuilt"), said, results)
