@@ -78,3 +78,7 @@ is under a quarter of the thread's work, and the rest is the browser's.
   It now says that it has no recent word.
 - **The page worked out for itself whether a route had cut**, from status. It could not tell a cut from a later take by
   someone else. It now shows the registry's history.
+
+## The rules in detail
+
+A late answer clears only the routes that were sent. A page sends its changes one after another, so a resend never overturns a later one.
