@@ -85,3 +85,7 @@ With real ffmpeg, a backup feed took over from a killed main, with pictures and 
 Fields kept their order from feeds with either field first, and from 50p, and 10-bit 4:2:2 came out as stated. Captions and splices were not tried.
 
 That run shared four CPUs with two other plants. In it, a gateway changed to its backup and back within a second, with a black frame each way, and two interlaced outputs had a few black or repeated fields. Neither was traced.
+
+## The rules in detail
+
+A node that restarts is black until it has its routes. It then gives each a second and its link offset to come, unless the registry knows that the source has been dead for a second.
