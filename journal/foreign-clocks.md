@@ -56,3 +56,7 @@ When a picture slips by a frame, its sound must jump 40 ms to stay within a samp
 
 Jumps of a packet or more still go through `StepBridge`'s trials and `BelievedJumps`, and spares through cohorts. So the folder has not shrunk: the rules that went
 were about as long as the filter and the resampler. Filing all sound by its count would let the larger jumps be breaks too.
+
+## The rules in detail
+
+With no reports, sound may be muted at first for 1.5 s if its timestamps do not begin on a millisecond, and for 3 s if the pictures' are rounded at 29.97 or 59.94 frames/s.
