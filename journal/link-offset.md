@@ -48,3 +48,8 @@ A scheduled take could keep its frame or its instant. Keeping the frame would le
 - A successor knew its predecessor's edition by the file's digest, which such an edition leaves alone. 4 of 1,500 seeds of `offset-changes` found it.
 
 A node that is given the moved takes, but cannot take up the edition, cuts them early or late by the change. No test draws that.
+
+## The rules in detail
+
+An `"auto"` offset is what the most demanding source needs, of all that fit the destination and have a path to it, with a tenth or 10 ms more, rounded up to 5 ms.
+It rises once more has been needed for 2 s, and falls once a quarter less would have done for 10 minutes.
