@@ -181,3 +181,10 @@ otherwise change with it. IS-05-02 then passed all 56. `locked` is a constant, s
 
 The same commit of the suite, with three replicas and a two-leg node of 24 senders and 6 receivers on loopback, and new stand-ins. IS-04-02, IS-05-01 and IS-05-02 gave 74, 62 and 56
 passes. IS-04-01 gave 55, since [a fix in 0.6.0](bugs/outside-registry-stays-stale.md) made a node register everything again after failing over. With that mended it gave 57.
+
+## The rules in detail
+
+From 1 s before a third-party receiver's cut, the leader enables the plant's sender and schedules the activation. If a request that was held up switches a device back, the fabric hands the last take over again.
+
+The AMWA tests that pass are 57 of IS-04-01, 74 of IS-04-02, 61 of IS-05-01, 56 of IS-05-02, 31 of IS-08-01 and 41 of IS-08-02. One more of IS-05-01 passes or warns: an activation for 200 ms ahead is about 50 ms late if it must wait for a spare input.
+The rest did not apply, most because they need IS-10.
