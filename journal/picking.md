@@ -134,3 +134,7 @@ Its reader fell behind 14,863 times on its four CPUs, so many frames went unread
 
 Without `pick_frames`, a lone node was stopped for 1 s over three salvos. It woke on the old source, and played it for 4 to 8 frames, some 0.7 s after the frame of the first answer, in every round.
 The look-up then said `renamed` and gave the true frame, so P2 held. But the salvo was split: its other node had cut.
+
+## The rules in detail
+
+`fabric why --salvo` says what set an open salvo's frame: the pick's `way` to a node, frames already `written`, the `order` of takes, `hold_ups` on the network, the `bound`, or a lone `node`.
