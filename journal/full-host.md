@@ -163,3 +163,20 @@ Adding the softirq time of all the router's CPUs would hide one full CPU among i
 So the kernel's program records which CPU forwards for each port, and the fullest counts: its softirq time and the plant's use, but no more than it was busy.
 
 The first version still warned only after 8 s, since each wait of 0.3 s counted as a pause of 30 ms toward the gauge's first second. The same run now shows `overloaded` after 1.5 s.
+
+## The rules in detail
+
+| `strain` | Threshold |
+|---|---|
+| `slow` | Over 4% of its time goes in stalls of more than 8 ms, but it catches up in between. |
+| `full` | It keeps up, but has woken late, and the plant uses over 66% of its CPUs. |
+| `overloaded` | It nearly always wakes over 3 ms late, or sometimes does and the plant uses over 71%. |
+| `saturated` | Even on one plane the plant uses over 85%. |
+| `swamped` | Even on one plane frames are being lost. New flows through it are refused only if the plant uses over 60%. |
+
+An overloaded flow keeps the quicker plane, unless that is losing packets or the other goes round a strained host. Flows return as the CPUs have room, so a host that is a little too small settles with some on both planes and the rest on one.
+
+While the plant uses over 60% of a host, a take gets its second plane 0.2 to 0.4 s late, which halves the burst of a big salvo. It gets both at once if only the quicker passes a strained host.
+
+Takes run at real-time priorities 3 and 4, media at 2, and the web servers of routers and nodes at 1. A replica drops to 2 while it uses over 8% of its host's CPUs, so that a flood of requests costs takes, and not frames.
+Media can also hold up the kernel's writes to disk, which is why a replica's host keeps its last CPU free.

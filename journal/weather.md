@@ -130,3 +130,7 @@ With one core router held up for 30% of the time, the other plane hid everything
 
 - Refusing takes for an overloaded node. They are named later instead, or miss.
 - Keeping some of a node's destinations when it cannot carry even one plane. Somebody would have to say which.
+
+## The rules in detail
+
+Flows that left a slow router come back when it recovers. Nothing moves if the router's host is full, since moving is more work.
