@@ -130,3 +130,12 @@ A drill's limits on `across` were dropped in silence on real processes, where no
 - A region that loses its leader between its vote and its part cuts late, as the record says.
 - A vote's hold on capacity, and its delay of locks, end after 3.4 s and 0.6 s. A part that comes later may be refused, though the salvo required all and the others have cut. The answer then says which region refused it.
 - A look-up or cancel still goes to every region, since nothing in an id says where it is. A cancel waits for no other once one has named the home.
+
+## The rules in detail
+
+1. Each region checks its part, has its nodes fetch, and votes. With `"require": "all"` and no `frame`, it first waits up to 1.2 s for its nodes to be ready.
+2. The home logs the decision: the frame, and the regions that voted within 0.9 s of that. One that was silent last time has 0.35 s, unless all are required.
+3. Each region logs its part. Every replica at home repeats the decision until they have, for up to a minute after the frame. A part that is not logged by then is rejected.
+
+A region that is cut off between its vote and its part splits even a salvo that requires all: all were ready, and no protocol can do better. The home's loss of one replica delays all regions alike.
+Once a part is logged, a take for the same destination cuts after it.
