@@ -45,3 +45,11 @@ Stopping for any strain made that 2 and 5. The counts are too small to say wheth
 A router's list goes or stays whole, so one strained venue stops it for all that share that router.
 
 The seeded search's plants have too few flows for it. With the least number set to one, two more of 500 seeds ended a plane short. The scenario of one, 1799730000000047, does that for 4 of 220 draws of its noise without standby, and for 6 with it. The cause was not traced.
+
+## The rules in detail
+
+The router is within 5 ms of the destinations, by the delays in the plant file. It keeps its flows only while:
+
+- they are at least 32, and their links carry 60% of that traffic already, or 50% once they flow;
+- no link on their way would be over half full, or has lost packets in the last minute;
+- no process on their way has been strained in the last 10 s.

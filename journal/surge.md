@@ -57,3 +57,10 @@ A quarter of the thread's samples are sleeping and waking, and a quarter are adm
 
 None was kept. The search fell to 5%, and the misses moved to the branch that it finds. Huge pages raised the worst apply to 8 and 10 ms.
 `experiments/denser-trees/change.patch` is the first two, for commit 02fb7f5.
+
+## The rules in detail
+
+A replica refuses new changes while 64 are waiting and its answers stay 150 ms late, or once 4,096 are waiting.
+
+Each second, a node may switch twice as many routes as it has destinations (at least 2,000), of which one client gets half. Later takes for the same destinations wait behind a salvo that is over its budget.
+A user who keeps asking each second for over a quarter of the destinations, or 1,000 if that is more, is held to a tenth of that wherever a process is `full`. The rest get 503. Cues that are over 2 s ahead do not count.

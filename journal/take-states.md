@@ -76,3 +76,7 @@ In a shorter run of each (150,000 takes, the two long stalls, 15 s more), the st
   the two cases apart, since a silent node may be dead or only cut off, so undo now skips that destination and says why.
 - **The undo of a take that changed nothing set every level** (31002326, 31003796, 31008180, in the next 10,000 seeds). On the frame of a scheduled take it beat that take.
   It now sets only the levels that its salvo set.
+
+## The rules in detail
+
+A *closing* take is accepted again if it has cut, but waits to be settled behind an earlier take. A take is *unknown* if its node restarted on a later take, its destination was removed, or the registry was recovered.
