@@ -20,3 +20,7 @@ The link key is still read once. Changing it on air needs two keys on every link
 |---|---|---|---|
 | without credentials | 10.57 | 0.29 | 2,614 MiB |
 | with | 10.60 | 0.34 | 2,715 MiB |
+
+## What the cipher costs
+
+Encrypting a link takes about 0.3 cycles a byte at each end on a Zen 5, or four times that without Intel's library, which is for x86-64.
