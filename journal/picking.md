@@ -151,3 +151,7 @@ A salvo on one node is picked by that node unless it follows another open one.
 | a cancel | It stops a salvo of several nodes that has no pick yet. Any other is *closing*, and is withdrawn only once it has its frame. |
 
 A salvo is never open if it names its frame, changes a setting, has a third-party destination, wakes an input, forces an absent source, must wait for room to fetch, or has a cue between its forecast and its bound.
+
+## Further details
+
+`fabric why --salvo` says what set an open salvo's frame: the pick's `way` to a node, frames already `written`, the `order` of takes, `hold_ups` on the network, the `bound`, or a lone `node`.

@@ -91,3 +91,7 @@ In a shorter run of each (150,000 takes, the two long stalls, 15 s more), the st
 | a node fires a take before its withdrawal arrives | The registry puts the destination back by a salvo, `put-back-...`, which `GET /api/v1/history?who=registry` lists. |
 | a node restarts | It outputs marked black until a replica with a quorum sends its timelines. It leaves out a closing take whose frame has passed, unless the replica or the node's journal says that it cut. An unforced take that came due meanwhile fails if only its source is absent, and is known to have been since its frame. |
 | the plant's time goes back | A take that was under way, and whose frame is now over 1 s ahead, is *stranded*. It is settled if it cut, and withdrawn if it was closing. After 1.2 s any other is given a near frame, and new takes for its destination wait for that. |
+
+## Further details
+
+A *closing* take is accepted again if it has cut, but waits to be settled behind an earlier take. A take is *unknown* if its node restarted on a later take, its destination was removed, or the registry was recovered.
