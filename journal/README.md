@@ -191,6 +191,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The independent check](independent-check.md)
 - [Tracing what the independent check found](independent-findings.md)
 - [The last independent check of 0.7.0](final-check-0.7.md)
+- [The last independent check of 0.9.0](final-check-0.9.md)
 - [Trials for the kinds of bug that it missed](independent-trials.md)
 - [Undoing fixes, to see that their tests fail](undoing-fixes.md)
 - [Tests that were changed after they failed](changed-tests.md)
