@@ -19,13 +19,15 @@ constexpr Nanos kAftermath = 100ms;
 // A link that falls silent this soon after a frame's end may not have shown a step within the frame.
 constexpr Nanos kTooSoonToShow = 2 * kShortestBlip;
 
-// With this many records, the quick repeats of those that tell of no slip would overflow a link under this
+// With this many records, the quick repeats of those that tell of silence would overflow a link under this
 // capacity. Its losses would hold up slips, and cause more testimony (journal/narrow-lines.md).
+// Word of a blind link is never held back: without it, a site that has stepped is joined by that link.
 constexpr std::size_t kCrowd = 128;
 constexpr std::int64_t kRoomForACrowd = 100'000'000;
 
 bool only_repeats(const Testimony& known, const Testimony& next) {
-  return known.open && next.open && (known.slipped | next.slipped) == 0 && known.blind == next.blind;
+  return next.silent && known.open && next.open && (known.slipped | next.slipped) == 0 &&
+         known.blind == next.blind;
 }
 
 auto key_of(const Testimony& testimony) { return std::pair(testimony.witness, testimony.episode); }
@@ -98,7 +100,7 @@ bool ClockPartitions::relay(LocalTime now, std::span<Neighbour> neighbours) {
     Testimonies message;
     for (const Record& record : records_) {
       const bool lost = lost_after && record.heard >= *lost_after && may_repeat(now, record) &&
-                        (!overflows || record.testimony.slipped != 0);
+                        (!overflows || !record.testimony.silent || record.testimony.slipped != 0);
       if (!(record.unsent || lost) || record.port == port) continue;
       Testimony& sent = message.held[message.count++] = record.testimony;
       if (!record.unsent) sent.age = std::min(sent.age + abs(now - record.heard), kOldestSlip);

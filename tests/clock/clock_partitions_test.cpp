@@ -68,7 +68,7 @@ TEST(ClockPartitions, AVenueThatStepsWhileItsOtherPlaneIsDeadNeverLeaks) {
   expect_recovery(network);
 }
 
-TEST(ClockPartitions, InACrowdOnlySlipsAndChangesAreRepeatedQuicklyOverANarrowLink) {
+TEST(ClockPartitions, InACrowdOnlyWordOfSilenceIsRepeatedSlowlyOverANarrowLink) {
   const Plant plant = parse_plant(R"(
     registry = [{ name = "r" }]
     router = [{ name = "hub" }]
@@ -90,6 +90,8 @@ TEST(ClockPartitions, InACrowdOnlySlipsAndChangesAreRepeatedQuicklyOverANarrowLi
   for (std::uint32_t episode = 1; episode < 600; ++episode)
     partitions.hear(now, {}, {.witness = self, .episode = episode, .silent = true}, 0);
   partitions.relay(now, {});
+  EXPECT_TRUE(is_sent_after(4ms));
+  own.silent = true;
   EXPECT_FALSE(is_sent_after(4ms));
   EXPECT_TRUE(is_sent_after(clock::kTestimonyPeriod));
   own.blind = 3;
