@@ -1368,3 +1368,11 @@ A model that wrote none of them read the changes up to dcef2dda. It ran nothing.
 | The limits on testimony in a crowd (ada8f10c) | **Yes, by the code.** They also hold back a witness's word that a link is blind, which has no slip in it. Without that word `find_strays` joins a site that has stepped to the plant, by its dead link. It takes over 128 records, a link under 100 Mbit/s, and a lost message, and lasts until the next repeat, about 0.25 s later. Limiting only `silent` testimony would close it. |
 | Outages in one silence are told as one; a blunt link tells of none | Only where no other clock can see the site, which is an assumption. The joined outage is cut short at 1.02 s. |
 | The root goes back across links of unstated delay (9aa035a9) | No way was found. It only begins a tenure in more cases, with the same waits and bounds. |
+
+### After that reading
+
+| Change | Why |
+|---|---|
+| Only testimony of silence is limited in a crowd | The reader's remedy. Its test now demands that word of a blind link is repeated at once. |
+| `seed-2100000022428` asks once, and expects `accepted` | That is how it was first written. The 503 came from a known issue that is fixed. |
+| `KnownIssue.seed-500000632` has seed 428 | Its own noise no longer shows the bug, but 2 of 700 other seeds do. |

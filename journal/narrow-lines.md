@@ -107,7 +107,7 @@ Two ideas were wrong:
 Thirty seconds of the whole drill had not finished after 46 minutes. The fault was the product's. Each burst of loss on a station's line was told to the whole plant as a testimony, and each process resent all that it held after a loss.
 With 600 lines that came to 22 Mbit/s on each, which caused more loss, and thousands of records that every wake-up searched.
 
-A link that is too noisy to show a step now tells of no outage, and outages within one silence are told as two at most. While a process holds over 128 testimonies, those that tell of no slip are not repeated quickly, or resent, over a link under 100 Mbit/s.
+A link that is too noisy to show a step now tells of no outage, and outages within one silence are told as two at most. While a process holds over 128 testimonies, those that tell only of silence are not repeated quickly, or resent, over a link under 100 Mbit/s. The first version held back word of a blind link too, which could have let a stepped site play as `proven`. The figures here are of that version.
 As jitter sets in on all lines at once, a line now carries up to 7 Mbit/s of clock messages for 2 s, and then 3.
 
 The drill now finishes, but not in a few minutes: 15 of its 60 seconds, with the start and the end, took 11 minutes of one core on a busy machine. Its profile is flat, with no function over 6%.
