@@ -99,5 +99,6 @@ Of 30 takes 46 to 75 ms before the end, 4 were cut, and were back 80 to 280 ms a
 
 Later, the leader was made to cancel an end whose `then` is reported absent, so the disconnection comes within 200 ms. A dead node is not known to be so for 4 s, and a shorter guess would cut to black from a sound source.
 A restore first aired the backup's route and left the booking to put it right. It now applies the backup's bookings to its routes beforehand.
+At first that ignored the backup's locks, and so locked an overrun on black. It also kept only a booking that was still on air, so after a take by hand the backup's route aired for 5 frames. To route every booking that is due would have aired an absent source, or had the restore refused for room, so those still wait.
 
 The check's own scripts for these twelve pass on real processes, once each. Its other three finds are in [the page on fallbacks](fallback.md#an-independent-check).

@@ -17,6 +17,20 @@ bool may_be_forced(const Admitted& admitted) {
   return admitted.refusal.empty() || admitted.unreachable || admitted.slow;
 }
 
+// A spare input is absent while it rests, and the restore may give it its stream.
+std::string trouble_with(const Plant& plant, const StatusSnapshot& status, FlowId flow) {
+  const std::string& source = plant.source_of(flow).name;
+  const std::string& node = plant.processes[plant.flows[flow].node].name;
+  if (plant.processes[plant.flows[flow].node].remote) return {};  // only its own region hears it
+  if (status.contents().drains->names.contains(node))
+    return fmt::format("\"{}\" comes from \"{}\", which is drained", source, node);
+  if (status.flow(flow) == Presence::unknown)
+    return fmt::format("\"{}\" comes from \"{}\", which is not heard", source, node);
+  if (status.flow(flow) == Presence::absent && !plant.flows[flow].spare)
+    return fmt::format("{} is absent", describe_flow(plant, flow));
+  return {};
+}
+
 class Restoring {
  public:
   Restoring(const Plant& plant, const registry::Salvaged& held, PlantTime now, Backup& backup)
@@ -112,9 +126,33 @@ class Restoring {
     } while (!left.empty());
   }
 
+  // A booking that has begun since the backup would cut just after the restore, so the restore makes that cut
+  // in place of its own. One that would have to wait, for a source or for room, is left to do so.
+  void start_bookings(const StatusSnapshot& status, const Paths& paths) {
+    if (!backup_.rest.bookings) return;
+    const auto is_present = [&](FlowId flow) {
+      return !is_flow(flow) || trouble_with(plant_, status, whole_flow(flow)).empty();
+    };
+    for (const auto& [name, booking] : *backup_.rest.bookings) {
+      if (status.time() + registry::kBookingLead >= registry::end_of(*booking) ||
+          has_new_rights(*booking, *status.contents().users))
+        continue;
+      std::map<DestinationId, Route> former;
+      for (const RouteRequest& booked : starts_due(*booking, status.time())) {
+        const DestinationId id = booked.destination;
+        if (held_.locks.contains(id) && !backup_.rest.overridden.contains(id)) continue;
+        Route route = restored_.at(id);
+        overlay(route, booked.flows);
+        if (route != restored_.at(id) && std::ranges::all_of(booked.flows, is_present))
+          former.try_emplace(id, std::exchange(restored_.at(id), route));
+      }
+      if (former.empty() || overbooking(plant_, paths, held_.routes, all_routes()).empty()) continue;
+      for (const auto& [id, route] : former) restored_.at(id) = route;
+    }
+  }
+
   void finish() {
-    backup_.rest.routes = held_.routes;
-    for (const auto& [id, route] : restored_) backup_.rest.routes[id] = route;
+    backup_.rest.routes = all_routes();
     std::erase_if(backup_.rest.overridden, [&](const auto& each) { return !restored_.contains(each.first); });
     if (!backup_.rest.settings) return;
     std::vector<pb::Setting>& settings = *backup_.rest.settings;
@@ -131,6 +169,12 @@ class Restoring {
   }
 
  private:
+  std::vector<Route> all_routes() const {
+    std::vector<Route> routes = held_.routes;
+    for (const auto& [id, route] : restored_) routes[id] = route;
+    return routes;
+  }
+
   static std::optional<FlowId> first_of(const std::set<FlowId>& flows, const Route& route) {
     for (const FlowId flow : whole_flows(route)) {
       if (flows.contains(flow)) return flow;
@@ -144,20 +188,43 @@ class Restoring {
     for (auto& [name, booking] : bookings) {
       if (registry::end_of(*booking) <= now) booking = take_off(*booking, now);
     }
-    for (const auto& [name, booking] : bookings) {
-      if (registry::start_of(*booking) <= now && now < registry::end_of(*booking)) keep_on_air(*booking);
+    for (const auto& [name, booking] : bookings) keep_on_air(*booking, now);
+  }
+
+  // A lock stops a booking's start and its end, and the backup's lock is for the backup's route.
+  bool follows_bookings(DestinationId id) const {
+    return restored_.contains(id) && !(backup_.rest.locks && backup_.rest.locks->contains(id));
+  }
+
+  std::vector<RouteRequest> starts_due(const pb::Booking& booking, PlantTime now) const {
+    std::vector<RouteRequest> due;
+    if (now < registry::start_of(booking) || registry::end_of(booking) <= now) return due;
+    for (const pb::Booking::Route& named : booking.routes()) {
+      RouteRequest booked = registry::find_route(plant_, named);
+      if (booked.refusal.empty() && follows_bookings(booked.destination) &&
+          !registry::is_final(named.start()))
+        due.push_back(std::move(booked));
     }
+    return due;
+  }
+
+  // A restore keeps the later record of its owner, and only the registry can say whether that allows it.
+  bool has_new_rights(const pb::Booking& booking, const pb::Users& users) const {
+    if (!booking.who().ends_with(kOwnToken)) return false;
+    const pb::User* now = find_user(users, user_of(booking.who()));
+    const pb::User* then = find_user(backup_.rest.users, user_of(booking.who()));
+    return now != nullptr && (then == nullptr || now->changed() > then->changed());
   }
 
   registry::BookingPtr take_off(pb::Booking booking, PlantTime now) {
     for (pb::Booking::Route& named : *booking.mutable_routes()) {
       const RouteRequest booked = registry::find_route(plant_, named);
-      const auto route = restored_.find(booked.destination);
-      if (route == restored_.end() || named.start().state() != pb::Booking::Step::CUT) continue;
+      if (!follows_bookings(booked.destination) || named.start().state() != pb::Booking::Step::CUT) continue;
+      Route& route = restored_.at(booked.destination);
       const Route after = registry::route_after(plant_, booked, booking.then()).flows;
       for (std::size_t level = 0; level < after.size(); ++level) {
-        if (!is_flow(booked.flows[level]) || route->second[level] != booked.flows[level]) continue;
-        route->second[level] = after[level];
+        if (!is_flow(booked.flows[level]) || route[level] != booked.flows[level]) continue;
+        route[level] = after[level];
         named.mutable_end()->set_state(pb::Booking::Step::LEFT);
         named.mutable_end()->set_time(epoch_ns(now));
         named.mutable_end()->set_reason("it was over before a restore, which did not put it back");
@@ -166,14 +233,11 @@ class Restoring {
     return std::make_shared<const pb::Booking>(std::move(booking));
   }
 
-  void keep_on_air(const pb::Booking& booking) {
-    for (const pb::Booking::Route& named : booking.routes()) {
-      const RouteRequest booked = registry::find_route(plant_, named);
-      const auto route = restored_.find(booked.destination);
-      if (route == restored_.end() || registry::is_final(named.start())) continue;
+  void keep_on_air(const pb::Booking& booking, PlantTime now) {
+    for (const RouteRequest& booked : starts_due(booking, now)) {
       for (std::size_t level = 0; level < booked.flows.size(); ++level) {
         if (held_.routes[booked.destination][level] == booked.flows[level])
-          route->second[level] = booked.flows[level];
+          restored_.at(booked.destination)[level] = booked.flows[level];
       }
     }
   }
@@ -261,20 +325,6 @@ std::vector<std::int64_t> loads_of(const Plant& plant, std::span<const Route> ro
   return loads;
 }
 
-// A spare input is absent while it rests, and the restore may give it its stream.
-std::string trouble_with(const Plant& plant, const StatusSnapshot& status, FlowId flow) {
-  const std::string& source = plant.source_of(flow).name;
-  const std::string& node = plant.processes[plant.flows[flow].node].name;
-  if (plant.processes[plant.flows[flow].node].remote) return {};  // only its own region hears it
-  if (status.contents().drains->names.contains(node))
-    return fmt::format("\"{}\" comes from \"{}\", which is drained", source, node);
-  if (status.flow(flow) == Presence::unknown)
-    return fmt::format("\"{}\" comes from \"{}\", which is not heard", source, node);
-  if (status.flow(flow) == Presence::absent && !plant.flows[flow].spare)
-    return fmt::format("{} is absent", describe_flow(plant, flow));
-  return {};
-}
-
 }  // namespace
 
 std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& lock) {
@@ -290,6 +340,7 @@ void lay_backup_over(const Plant& plant, const registry::Salvaged& held, const S
   restoring.respect_locks(override_locks);
   restoring.leave_unplayable(paths);
   restoring.leave_the_rest();
+  restoring.start_bookings(status, paths);
   restoring.finish();
 }
 

@@ -93,8 +93,11 @@ class Bookings : public testing::Test, public Narrow {
     api::back_up_bookings(json, *status(follower())->contents().bookings);
     registry::Restored backup{.bookings = api::read_bookings(boost::json::parse(json.take())),
                               .who = "admin"};
-    on(leader(),
-       [&, id = leader()](LocalTime time) { backup.routes = registry(id).held_routes(time).routes; });
+    on(leader(), [&, id = leader()](LocalTime time) {
+      const registry::Salvaged held = registry(id).held_routes(time);
+      backup.routes = held.routes;
+      backup.locks = held.locks;
+    });
     run(5ms);
     return backup;
   }
@@ -450,6 +453,62 @@ TEST_F(Bookings, ARestoreNeitherInterruptsOneNorAirsOneThatHasEnded) {
   EXPECT_THAT(watch_restore(during, "mon1"), testing::ElementsAre("first"));
   EXPECT_EQ(seen("match").stage, BookingStage::ended);
   EXPECT_THAT(seen("match").trouble, IsEmpty());
+}
+
+TEST_F(Bookings, ARestoreKeepsOneThatOverranUnderTheBackupsLock) {
+  const PlantTime end = in(5s);
+  accepted(booking("match", {route("mon1", "cam1")}, std::nullopt, end));
+  run(1s);
+  accepted(lock("mon1"));
+  const registry::Restored locked = back_up();
+  run_to(end + 1s);
+  accepted(lock("mon1", ask::Unlock{}));
+  EXPECT_THAT(watch_restore(locked, "mon1"), testing::ElementsAre("cam1"));
+  EXPECT_THAT(first_route("match").end().reason(), HasSubstr("locked by bob"));
+  accepted(lock("mon1", ask::Unlock{}));
+  run(6s);
+  EXPECT_EQ(playing("mon1"), "cam1");
+}
+
+TEST_F(Bookings, ARestoreDoesNotPutTheBackupsLockOnABookedSource) {
+  const PlantTime start = in(4s);
+  accepted(booking("match", {route("mon1", "cam1")}, start, start + 1h));
+  accepted(lock("mon1"));
+  const registry::Restored locked = back_up();
+  accepted(lock("mon1", ask::Unlock{}));
+  run_to(start + 1s);
+  watch_restore(locked, "mon1");
+  EXPECT_EQ(playing("mon1"), "-");
+  EXPECT_THAT(first_route("match").start().reason(), HasSubstr("locked by bob"));
+}
+
+TEST_F(Bookings, ARestoreCutsStraightToOneThatHasBegunSince) {
+  empty_the_link();
+  const PlantTime start = in(4s);
+  accepted(booking("match", {route("mon1", "cam1")}, start, start + 15s));
+  const registry::Restored before = back_up();
+  run_to(start + 1s);
+  accepted(take("mon1", "cam2"));
+  run(1s);
+  EXPECT_THAT(watch_restore(before, "mon1"), testing::ElementsAre("cam1", "cam2"));
+  EXPECT_EQ(playing("mon1"), "cam1");
+  EXPECT_EQ(seen("match").stage, BookingStage::started);
+  run_to(start + 16s);
+  EXPECT_EQ(playing("mon1"), "-");
+}
+
+TEST_F(Bookings, ARestoreLeavesOneWaitingForItsSource) {
+  accepted(take("mon1", "first"));
+  const PlantTime start = in(5s);
+  accepted(booking("match", {route("mon1", "cam1")}, start, start + 1h));
+  run(1s);
+  const registry::Restored before = back_up();
+  Fault loss{.kind = FaultKind::essence_loss, .start = sim.now(), .targets = {process("in2")}};
+  loss.flows = route("mon1", "cam1").flows;
+  sim.inject(loss);
+  run_to(start + 1s);
+  EXPECT_THAT(watch_restore(before, "mon1"), testing::ElementsAre("first"));
+  EXPECT_EQ(first_route("match").start().state(), BookedStep::WAITING);
 }
 
 TEST_F(Bookings, ARestoreKeepsOneOnAirAndOnRecord) {
