@@ -97,8 +97,11 @@ std::int64_t Forwarder::rate_of(PortId port) const {
   const Downstream& downstream = downstreams_[port];
   const std::int64_t limit = paths_.figures_out(port_of(port)).rate;
   const std::int64_t rate = limit != 0 ? std::min(limit, downstream.capacity) : downstream.capacity;
-  const std::int64_t overhead =
-      rate / kHeadersOneIn + std::max(downstream.overhead.bits_per_second(), kClocksAndControl);
+  // The allowance for clocks is a guess, and must not hold streams that come in order under their own rate:
+  // on a small line they would never catch up.
+  const std::int64_t spare = rate - downstream.load;
+  const std::int64_t guess = spare < 0 ? kClocksAndControl : std::min(kClocksAndControl, spare / 2);
+  const std::int64_t overhead = rate / kHeadersOneIn + std::max(downstream.overhead.bits_per_second(), guess);
   std::int64_t live = downstream.load;
   for (const auto& each : downstream.behind) live -= bit_rate(each.first);
   return rate - std::clamp<std::int64_t>((rate - live) / 2, 0, overhead);
