@@ -53,6 +53,12 @@ class RowMatches {
   std::vector<const Row*> matched_ = std::vector<const Row*>(ones_.stored().size());
 };
 
+// Whether a link is metered steers only standby flows, which are planned anew with each edition.
+bool is_same_line(Link one, const Link& other) {
+  one.metered = other.metered;
+  return one == other;
+}
+
 Link without_asymmetry(Link link) {
   const Nanos even = std::min(link.injected.a_to_b.delay, link.injected.b_to_a.delay);
   link.a_to_b.steady -= std::exchange(link.injected.a_to_b.delay, even) - even;
@@ -139,7 +145,7 @@ class Numberer {
       std::span<const Port> ports;
       if (link.a < running_.processes.size()) ports = running_.processes[link.a].ports;
       const auto match = std::ranges::find_if(ports, [&](const Port& port) {
-        return !taken[port.link] && without_asymmetry(running_.links[port.link]) == link;
+        return !taken[port.link] && is_same_line(without_asymmetry(running_.links[port.link]), link);
       });
       if (match != ports.end()) taken[match->link] = true;
       ids_.links.of.push_back(match != ports.end() ? match->link : ids_.links.rows++);
@@ -149,7 +155,7 @@ class Numberer {
   void replace_altered_links(const Plant& file) {
     for (std::size_t at = 0; at < file.links.size(); ++at) {
       LinkId& id = ids_.links.of[at];
-      if (id < running_.links.size() && running_.links[id] != with_ids(file.links[at]))
+      if (id < running_.links.size() && !is_same_line(running_.links[id], with_ids(file.links[at])))
         id = ids_.links.rows++;
     }
   }

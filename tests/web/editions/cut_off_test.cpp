@@ -134,6 +134,13 @@ class StandbyRouter : public Apply {
   StandbyRouter() : Apply("", kTwoSites) {}
 };
 
+TEST_F(StandbyRouter, AnOnlyUplinkIsMeteredOnAir) {
+  ASSERT_EQ(apply({{R"(b = "studio-{plane}", plane)", R"(b = "studio-{plane}", metered = true, plane)"}}),
+            "\"accepted\"");
+  run(1s);
+  EXPECT_EQ(shown("mon"), "live \"cam\"");
+}
+
 TEST_F(StandbyRouter, DrainsAndKeepsItsSourceAgainOnceUndrained) {
   ASSERT_EQ(
       apply({{R"({ name = "cam" })", R"({ name = "cam" }, { name = "far", standby = "gallery-red" })"}}),
