@@ -233,9 +233,11 @@ void Station::watch_links(LocalTime now) {
   for (PortId port = 0; port < trunks_.port_count(); ++port)
     forwarder_.note_overhead(now, port,
                              clock_.neighbour(port).bytes_sent() + trunks_.control_bytes_sent(port));
-  for (PortMask silent = link_states_.poll(now, size_probes_.narrow()); silent != 0; silent &= silent - 1) {
-    forwarder_.drop_subscriptions(std::countr_zero(silent));
-  }
+  const std::uint64_t shape = paths_.shape_version();
+  PortMask silent = link_states_.poll(now, size_probes_.narrow());
+  // Standby flows must not fail over with the rest. HeadStarts reviews them at the next turn.
+  if ((silent & routers_) != 0 && paths_.shape_version() != shape) forwarder_.stand_by({});
+  for (; silent != 0; silent &= silent - 1) forwarder_.drop_subscriptions(std::countr_zero(silent));
   joins_.follow_paths([&](StreamId stream) { return forwarder_.resume(now, stream); });
   forwarder_.kernel().steer();
   slots_.follow_paths();

@@ -4,6 +4,7 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "node/core/cadence.h"
+#include "plant/standby_digest.h"
 #include "plant/timing.h"
 
 namespace fabric {
@@ -56,22 +57,27 @@ void HeadStarts::on_standby(LocalTime now, const pb::Standby& list) {
   stand_by(now);
 }
 
-// Spare work is the first to go in an overload.
+// Spare work is the first to go in an overload, or in a failover, which may need all the room that is left.
 void HeadStarts::stand_by(LocalTime now) {
   crowded_ = paths_.crowded();
+  shape_ = paths_.shape_version();
   const Streams table(*plant_);
-  std::vector<StreamId> streams = standby_streams_;
-  const auto burdens = [&](StreamId stream) {
-    return paths_.worst_strain(self_, paths_.path(self_, table.flow(stream), table.plane(stream))) >=
-           Strain::full;
-  };
-  const bool all = crowded_.empty() || std::erase_if(streams, burdens) == 0;
+  std::vector<StreamId> streams;
+  std::uint64_t digest = standby_digest::of_links(*plant_, paths_);
+  for (const StreamId stream : standby_streams_) {
+    const std::vector<Port> path = paths_.path(self_, table.flow(stream), table.plane(stream));
+    digest += standby_digest::of_flow(table.flow(stream), table.plane(stream), path);
+    if (paths_.worst_strain(self_, path) < Strain::full) streams.push_back(stream);
+  }
+  if (digest != standby_) streams.clear();
+  const bool all = streams.size() == standby_streams_.size();
   if (std::exchange(all_stand_by_, all) != all) standby_since_ = now;
   forwarder_.stand_by(std::move(streams));
 }
 
 LocalTime HeadStarts::poll(LocalTime now) {
-  if (!standby_streams_.empty() && crowded_ != paths_.crowded()) stand_by(now);
+  if (!standby_streams_.empty() && (crowded_ != paths_.crowded() || shape_ != paths_.shape_version()))
+    stand_by(now);
   for (; !offers_.empty() && offers_.begin()->first <= now; offers_.erase(offers_.begin())) {
     const pb::HeadStart::Offer& offer = offers_.begin()->second.second;
     for_each_stream(offer, offers_.begin()->second.first, [&](StreamId stream, std::uint32_t first) {

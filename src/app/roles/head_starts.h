@@ -43,6 +43,7 @@ class HeadStarts {
   LocalTime standby_since_;
   std::vector<StreamId> standby_streams_;
   std::vector<ProcessId> crowded_;  // as those were last reviewed
+  std::uint64_t shape_ = 0;         // likewise, the version of the paths
   bool all_stand_by_ = true;
   std::multimap<LocalTime, std::pair<PlantTime, pb::HeadStart::Offer>> offers_;  // and their first capture
 };

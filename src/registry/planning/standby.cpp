@@ -53,6 +53,7 @@ bool Standby::follow_paths(Context& context) {
   auto lists = draft_ ? draft_->advance(context.plant, context.transit.paths()) : std::nullopt;
   if (!lists) return false;
   draft_.reset();
+  if (followed_ != version) return false;  // its loads are of paths that have changed since
   named_ = lists->named;
   loads_ = std::move(lists->loads);
   for (auto& [id, router] : routers_) router.list = {};

@@ -1,6 +1,6 @@
 #include "registry/planning/standby_lists.h"
 
-#include "control/digest.h"
+#include "plant/standby_digest.h"
 #include "plant/timing.h"
 
 namespace fabric::registry {
@@ -33,8 +33,8 @@ std::optional<StandbyLists> StandbyDraft::advance(const Plant& plant, const Path
       for (const Plane plane : kPlanes) add_named(plant, paths, next_, plane);
     }
   }
-  for (auto& [id, list] : lists_.of_router)
-    list.flows.set_digest(digest(list.flows.SerializeAsString()) | 1U);
+  const std::uint64_t links = lists_.of_router.empty() ? 0 : standby_digest::of_links(plant, paths);
+  for (auto& [id, list] : lists_.of_router) list.flows.set_digest(list.flows.digest() + links);
   return std::move(lists_);
 }
 
@@ -101,6 +101,7 @@ void StandbyDraft::keep(const Plant& plant, const Paths& paths, std::span<const 
     if (!lists_.named && std::ranges::any_of(path, is_metered)) continue;
     StandbyList& list = lists_.of_router[id];
     plane == Plane::red ? list.flows.add_red(flow) : list.flows.add_blue(flow);
+    list.flows.set_digest(list.flows.digest() + standby_digest::of_flow(flow, plane, path));
     for (const Port& port : path) {
       if (std::ranges::count(list.links, port.link) == 0) list.links.push_back(port.link);
       if (std::ranges::count(crossed, port.link) != 0) continue;

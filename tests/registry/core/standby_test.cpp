@@ -74,7 +74,8 @@ TEST_F(StandbySources, FlowAgainAfterTheirRouterRestarts) {
 // No source names a standby. Of 40 far ones, the first `watched` are routed.
 class FarSources : public Rig {
  public:
-  explicit FarSources(int watched, std::string_view long_link = R"(capacity = "1Gbit/s")")
+  explicit FarSources(int watched, std::string_view long_link = R"(capacity = "1Gbit/s")",
+                      std::string_view more_routers = "")
       : Rig("", fmt::format(R"(
           house_rate = 50
           formats.small = {{ width = 32, height = 18 }}
@@ -82,13 +83,13 @@ class FarSources : public Rig {
           defaults.destination = {{ video = "small", link_offset = "200ms", plane = "red" }}
           defaults.link = {{ plane = "red" }}
           registry = [{{ name = "reg{{1..3}}" }}]
-          router = [{{ name = "{{venue,hub,room}}" }}]
+          router = [{{ name = "{{venue,hub,room{}}}" }}]
           node = [{{ name = "{{in,out}}" }}]
           link = [{{ a = "{{reg1,reg2,reg3,out,hub}}", b = "room" }}, {{ a = "venue", b = "in" }},
                   {{ a = "hub", b = "venue", delay = "20ms", {} }}]
           destination = [{{ name = "mon{{1..40}}", node = "out" }}]
           source = [{{ name = "cam{{1..40}}" }}])",
-                            long_link)) {
+                            more_routers, long_link)) {
     start();
     watch(watched);
   }
@@ -99,6 +100,19 @@ class FarSources : public Rig {
       request.routes.push_back(route(fmt::format("mon{}", i), fmt::format("cam{}", std::min(i, cameras))));
     submit(request);
     run(3s);
+  }
+
+  void kill_replicas() {
+    for (const ProcessId id : plant.replicas) sim.kill(id, false);
+  }
+
+  void cut(const std::string& one, const std::string& other) {
+    sim.inject({.kind = FaultKind::link_cut,
+                .start = sim.now(),
+                .end = sim.now() + 4s,
+                .targets = {process(one)},
+                .peers = {process(other)}});
+    run(1s);
   }
 
   std::int64_t pictures_at(const std::string& router) {
@@ -124,6 +138,36 @@ TEST(StandbyByDefault, TheRestOfALinksFlowsWaitJustPastItWhileMostAreWatched) {
 TEST(StandbyByDefault, NoneCrossesALinkThatIsMeteredOrShortOfRoom) {
   EXPECT_EQ(FarSources(30, "metered = true").pictures_at("hub"), 30);
   EXPECT_EQ(FarSources(30, R"(capacity = "40Mbit/s")").pictures_at("hub"), 30);
+}
+
+// The way by "spare" is a hop longer than the venue's own line.
+constexpr std::string_view kBackupLine = R"(capacity = "1Gbit/s" }, { a = "spare", b = "hub" },
+    { a = "spare", b = "venue", delay = "20ms", metered = true)";
+
+TEST(StandbyByDefault, NoneFailsOverOntoABackupLineWithOrWithoutARegistry) {
+  for (const bool registry : {true, false}) {
+    FarSources rig(30, kBackupLine, ",spare");
+    ASSERT_EQ(rig.pictures_at("hub"), 40);
+    if (!registry) rig.kill_replicas();
+    rig.cut("hub", "venue");
+    EXPECT_EQ(rig.pictures_at("spare"), 30) << registry;
+    rig.run(12s);
+    EXPECT_EQ(rig.pictures_at("spare"), 0) << registry;
+    if (!registry) {
+      EXPECT_EQ(rig.pictures_at("hub"), 40);
+    }
+  }
+}
+
+// The standby flows' own path stays as it was. Only the played ones move.
+TEST(StandbyByDefault, ItStopsWithNoRegistryWhenAnotherTrunkFails) {
+  FarSources rig(30, R"(capacity = "1Gbit/s" }, { a = "spare", b = ["hub", "room"])", ",spare");
+  ASSERT_EQ(rig.pictures_at("hub"), 40);
+  rig.kill_replicas();
+  rig.run(2s);
+  EXPECT_EQ(rig.pictures_at("hub"), 40);
+  rig.cut("hub", "room");
+  EXPECT_EQ(rig.pictures_at("hub"), 30);
 }
 
 TEST(StandbyByDefault, ItStopsForAWhileWhenAProcessOnTheWayFallsBehind) {
