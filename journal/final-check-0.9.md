@@ -14,11 +14,17 @@ Each run had four CPUs of a host whose load average was 45 to 76. The check caug
 
 | What happens | Trigger | With it | Without it |
 |---|---|---|---|
-| A destination gets 200, plays about three frames of a foreign stream, and is then black for three or four. There is no fault. | IS-05 connects it within about 30 ms of the node's last other receiver being taken off that stream. | 5 of 14 | 0 of 5, a second later |
+| A destination gets 200, plays about three frames of a foreign stream, and is then black for three or four. There is no fault. Since fixed. | IS-05 connects it within about 30 ms of the node's last other receiver being taken off that stream. | 5 of 14 | 0 of 5, a second later |
 | A booking cuts 4.7 s after its feed is back, where the manual says as soon as it can. One booking of 4 s was missed. | The feed stops 0.5 s before the start, and is back 1.5 s after it. | 6.2 s late | 1.9 s late, if it stops 3.5 s before |
 | The as-run log dates a cut that aired by its node's restart, 41 to 47 frames later, as `resumed`. Its reason says that the node cannot tell. | The node is killed within 0.15 s of the cut, on a busy host. | 2 of the 4 that aired | 0 of 5, from 0.2 s |
 
-Also, the as-run line of a good IS-05 connection to an idle spare gives the reason that the spare's video and audio are absent.
+The first is fixed. The activation allowed no time to join, since the spare was playing. The node closed the spare when its last receiver cut away, opened it afresh
+when the take arrived, and the forced take cut to an empty buffer. Now the node keeps the stream until the take arrives, or allows the time if it has just left it.
+The same trials then gave 0 of 14, and `nmos_node.HandedSpare` forces the race. Listening on for a while after every last receiver was not tried:
+a unicast port's next sender could then pass for a restart of the last.
+
+Also, the as-run line of a good IS-05 connection to an idle spare gave the reason that the spare's video and audio were absent. That is fixed too:
+nobody listens to an idle spare, so the registry no longer warns of its absence to an IS-05 activation.
 
 ## Promises
 

@@ -3,6 +3,7 @@
 #include <system_error>
 
 #include "control/codec.h"
+#include "control/digest.h"
 #include "control/input_stream.h"
 #include "plant/networks.h"
 #include "plant/sdp.h"
@@ -58,6 +59,8 @@ void Panel::take_edition(const Plant& plant, ProcessId self) {
   const auto removed = [&](const auto& each) { return plant.flows[each.first].removed; };
   std::erase_if(delays_, removed);
   std::erase_if(spares_, removed);
+  std::erase_if(asked_,
+                [&](const auto& each) { return plant.destinations[each.second.destination].removed; });
   std::erase_if(changed_destinations_, [&](DestinationId id) { return plant.destinations[id].removed; });
   uses_.clear();
   for (const auto& [key, value] : agent_.settings()) changed_settings_.insert(key);
@@ -260,6 +263,7 @@ void Panel::bind(FlowId flow, Spare& spare, PlantTime now) {
 
 void Panel::bind_spares(PlantTime now) {
   next_binding_ = PlantTime::max();
+  review_asked(now);
   for (auto& [flow, spare] : spares_) {
     try {
       bind(flow, spare, now);
@@ -318,9 +322,37 @@ void Panel::keep_spares_in_step(PlantTime now) {
   }
 }
 
+// A spare's last receiver may leave it while the salvo is on its way, and the forced take would then cut to
+// an empty buffer. So the stream is kept for the take, or is given time to come back if it has just been
+// left.
+void Panel::keep_running(PlantTime now, Order& order) {
+  const SalvoRequest& request = order.request;
+  if (request.dry_run) return;
+  for (const Order::Running& each : order.running) {
+    if (order.immediate && !is_wanted(each.spare))
+      order.after = std::max(order.after.value_or(0ns), each.lead);
+  }
+  for (const Order::Running& each : order.running) {
+    const DestinationId destination = request.routes[each.route].destination;
+    if (plant_->destinations[destination].removed) continue;
+    asked_.emplace(each.spare, Asked{digest(request.id), destination, now + timing::kActivationPatience});
+    next_binding_ = {};
+  }
+}
+
+void Panel::review_asked(PlantTime now) {
+  std::erase_if(asked_, [&](const auto& each) {
+    const Asked& asked = each.second;
+    const auto& takes = agent_.crosspoint(asked.destination).timeline().takes;
+    return std::ranges::count(takes, asked.salvo, &Take::key) != 0 || asked.until <= now ||
+           asked.until > now + timing::kFarAhead;  // time has gone back
+  });
+  for (const auto& [spare, asked] : asked_) next_binding_ = std::min(next_binding_, asked.until);
+}
+
 bool Panel::is_wanted(FlowId flow) const {
   const auto has_flow = [flow](const auto& flows) { return uses_flow(flows, flow); };
-  if (has_flow(agent_.lent())) return true;
+  if (has_flow(agent_.lent()) || asked_.contains(flow)) return true;
   return std::ranges::any_of(node_->destinations, [&](DestinationId destination) {
     const Crosspoint& crosspoint = agent_.crosspoint(destination);
     const auto& takes = crosspoint.timeline().takes;
@@ -369,6 +401,7 @@ void Panel::publish(PlantTime now) {
 
 void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
   SalvoRequest& request = order.request;
+  if (clock_.locked()) keep_running(clock_.plant_time(now), order);
   if (order.after && (!clock_.locked() || clock_.has_lost_time(now)))
     return done(bare_result(request.id, Outcome::rejected, Refusal::unavailable,
                             "this node does not know the time yet"));

@@ -60,6 +60,13 @@ struct Order {
     std::size_t route = 0;
     edge::Binding binding;
   };
+  // A spare that was playing its stream when the salvo was made, so that a route to it allows no time to
+  // join.
+  struct Running {
+    std::size_t route = 0;
+    FlowId spare = kNoFlow;
+    Nanos lead;  // what it would need otherwise
+  };
 
   SalvoRequest request;
   std::optional<PlantTime> at;  // the first frame that starts then or later, and that can be made
@@ -67,6 +74,7 @@ struct Order {
   bool immediate = false;  // so that frame is only the earliest, and it follows the takes at once before it
   std::vector<Probe> probes;      // a route is refused if its ports cannot be had
   std::vector<EdgePort> rejoins;  // groups that run already: a switch may have lost them
+  std::vector<Running> running;
 };
 
 class Panel final : private AgentWatcher {
@@ -106,6 +114,12 @@ class Panel final : private AgentWatcher {
     PlantTime begins;  // of that: see pb::Setting::Value
     Stream captured;
   };
+  // A take that this node has asked for, and that is not yet on its destination's timeline.
+  struct Asked {
+    SalvoKey salvo = 0;
+    DestinationId destination = 0;
+    PlantTime until;
+  };
 
   void on_setting(const std::string& key) override { changed_settings_.insert(key); }
   void on_takes(DestinationId destination) override;
@@ -120,6 +134,8 @@ class Panel final : private AgentWatcher {
   void bind_spares(PlantTime now);
   void keep_spares_in_step(PlantTime now);
   void bind(FlowId flow, Spare& spare, PlantTime now);
+  void keep_running(PlantTime now, Order& order);
+  void review_asked(PlantTime now);
   bool is_wanted(FlowId flow) const;
   SettingPtr setting(const std::string& key) const;
   void copy_delays();
@@ -141,6 +157,7 @@ class Panel final : private AgentWatcher {
   SettingsByKey stand_ins_;  // from that, until the node is informed
   bool copy_due_ = false;
   std::map<FlowId, Spare> spares_;
+  std::multimap<FlowId, Asked> asked_;  // by the running spare that it counts on
   std::optional<AdmissionCopy> admission_copy_;
   std::shared_ptr<const edge::PortSenders> port_senders_;  // as last published
   std::optional<KeptFile> staged_copy_;

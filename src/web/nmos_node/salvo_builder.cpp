@@ -44,14 +44,15 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
     said.set_sdp(connection.sdp());
     request.settings.push_back({node_.name, colour, said.SerializeAsString(), route->second});
   }
+  const Nanos lead = timing::kJoinTime + plant_.flows[choice.flow].input_buffer + mirror_.delay(choice.flow) +
+                     3 * frame_period(destination.rate) + destination.link_offset;
   if (choice.running) {
+    order.running.push_back({route->second, choice.flow, lead});
     for (const edge::LegAddress& leg : *choice.binding) order.rejoins.push_back(leg.port);
     return route->second;
   }
   order.probes.push_back({route->second, *choice.binding});
-  lead_ = std::max(lead_, timing::kJoinTime + plant_.flows[choice.flow].input_buffer +
-                              mirror_.delay(choice.flow) + 3 * frame_period(destination.rate) +
-                              destination.link_offset);
+  lead_ = std::max(lead_, lead);
   return route->second;
 }
 
