@@ -6,6 +6,7 @@
 
 #include "lab/sim/simulation.h"
 #include "plant/load.h"
+#include "tests/known_issue.h"
 
 namespace fabric::lab {
 namespace {
@@ -133,6 +134,14 @@ TEST_P(CoveredDeadSource, IsNotWaitedForAsTheOutputsNodeStarts) {
 TEST_P(CoveredDeadSource, FailsACueThatCameDueWhileTheOutputsNodeWasDown) {
   take("bare", "away", 200);
   wait(1s);  // for its journal to have the cue
+  lose_it();
+  restart_after(6s);
+  EXPECT_THAT(lines("bare", 9), testing::Contains("failed cam>away"));
+}
+
+TEST_P(CoveredDeadSource, KnownIssueAndOneThatItsJournalLacks) {
+  const test::KnownIssue issue("resumed cam>away");
+  take("bare", "away", 200);
   lose_it();
   restart_after(6s);
   EXPECT_THAT(lines("bare", 9), testing::Contains("failed cam>away"));
