@@ -41,7 +41,25 @@ A camera's drift hides in that rounding until it comes to 33 us. So the pair is 
 is locked to the stamping clock could still pass for a file until then. That was not measured. At 24, 30 and 60 frames/s the rounding would hide 8 samples or more, so those stay muted.
 
 A file that is joined later is placed by the middle of its timestamps' range, to 17 us, and plays bit-exact after 3 s. That takes them to be rounded to the nearest, as the filter takes any noise to be even.
-Truncated ones look the same, and would play 24 samples out. Pictures that alone drift by 3 to 20 ppm play up to 1.8 samples out, for up to 21 frames, before the rounding shows it.
+
+## What that rounding still hides (open)
+
+**Truncation.** A sender that truncates sends the timestamps of one that rounds, and captures 0.5 ms earlier. Its sound's timestamps say nothing of that, and reports are good to only 3 ms.
+Only a first timestamp of 0 tells them apart, and that sender is muted. Joined later, at six phases and both rates, it plays 23 to 25 samples out.
+0.8.0 went by the first timestamp, and played the same senders 0 to 46 samples out, and those that round 0 to 24. So the worst case is halved and the mean is about the same, but a sender whose first timestamp happened to be exact is worse off.
+
+**Pictures that alone drift.** A steady sender's leads span 967 us at 29.97 frames/s. A span of 1,000 us was allowed, so the first drift through the rounding went unseen. It now ends the proof.
+A joined file whose ties are rounded both ways is muted by that too. These are 480 joined senders in virtual time: 24 phases, both rates, and 3 to 20 ppm either way, for 15 s.
+
+| | Senders over 1.5 samples | Frames | Worst, in samples |
+|---|---|---|---|
+| 0.8.0 | 476 | about 300,000 | 38 |
+| a span of 1,000 us | 185 | 4,929 | 2.7 |
+| a span of less, as built | 9 | 61 | 2.0 |
+| and a proof of 7 s, not 2 s | 0 | 0 | 1.45 |
+
+The last was not taken, since every such file would be muted for 8 s, not 3 s. The one picture that shows a drift comes once a second, so a short proof leaves some.
+Nor does it help pictures that begin at 0. A file's lie at the very edge of what their timestamps allow, so a drift hides for 33 us, and plays up to 2.0 samples out.
 
 ## Slews, stalls and steps of a sample (fixed)
 

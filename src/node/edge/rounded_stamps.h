@@ -18,11 +18,13 @@ struct RoundedStamps {
     return first_timestamp == 0 ? RoundedStamps{-kRounding / 2, kRounding / 2} : RoundedStamps{};
   }
 
-  // Returns whether rounding still explains them all.
+  // Returns whether rounding still explains them all. One of its values is at one end of the millisecond or
+  // the other, so leads that come to span all of it have drifted.
   bool add(Nanos count, Nanos lead) {
+    const Nanos widest = std::max<Nanos>(most - least + 1us, kRounding - 1us);
     least = std::min(least, lead);
     most = std::max(most, lead);
-    return (count + lead) % kRounding == 0ns && most - least < kRounding + 1us;
+    return (count + lead) % kRounding == 0ns && most - least < widest;
   }
 
   Nanos phase() const { return (least + most) / 2; }

@@ -26,6 +26,7 @@ struct Drawn {
   double sound_error_lasts = 0;  // or each packet has its own
   bool rounded = false;          // to a millisecond, for each picture and each coded frame of sound
   bool picture_rounded = false;  // or for pictures alone
+  bool truncates = false;        // in place of rounding to the nearest
   double wander = 0;             // of the clock that stamps both, either way, once in 19 s
   double path_jitter = 300e-6;
   double slew = 0;  // of that clock, from 4 s until 8 s
@@ -168,7 +169,9 @@ class Take : public Studio {
     return (is_sound ? 7 : 1) * kRandom + std::llround(own * static_cast<double>(clock_rate(essence)));
   }
 
-  static double rounding(double time) { return std::round(time * 1000) / 1000 - time; }
+  double rounding(double time) const {
+    return (drawn_.truncates ? std::floor(time * 1000 + 1e-6) : std::round(time * 1000)) / 1000 - time;
+  }
 
   void post(Essence essence, double time, const wire::RtpHeader& header, Bytes payload) {
     const auto is_lost = [&](const Drawn::Event& event) {
@@ -545,7 +548,7 @@ TEST(TrueTimes, OfACameraWithNoGenlockAndRoundedPicturesThatHasReportsOrAcceptsA
 }
 
 // Its drift cannot be seen until a timestamp is rounded another way.
-TEST(TrueTimes, OfRoundedPicturesThatAloneDriftAreMutedBeforeTheyPartFar) {
+TEST(TrueTimes, OfRoundedPicturesThatAloneDriftAreMutedBeforeTheyPart) {
   for (const double ppm : {-20, -10, -3, 3, 10, 20}) {
     const Drawn drawn{.rate = "29.97",
                       .seconds = 30,
@@ -553,8 +556,54 @@ TEST(TrueTimes, OfRoundedPicturesThatAloneDriftAreMutedBeforeTheyPartFar) {
                       .picture_phase = 0.00102,
                       .picture_rounded = true};
     const Outcome found = Take(drawn, 1).judge();
-    EXPECT_LT(found.worst, 2) << ppm;
+    EXPECT_LT(found.worst, 1.5) << ppm;
   }
+}
+
+// Until then, these send the packets of a file.
+TEST(TrueTimes, KnownIssueRoundingHidesNoDriftSinceAFilesStart) {
+  const test::KnownIssue issue("they part");
+  const Drawn drawn{.evidence = Evidence::zero, .rate = "29.97", .picture_ppm = 14, .picture_rounded = true};
+  EXPECT_EQ(Take(drawn, 1).judge().wrong, 0) << "they part";
+}
+
+TEST(TrueTimes, KnownIssueRoundingHidesNoDriftJustAfterItsProof) {
+  const test::KnownIssue issue("they part");
+  int wrong = 0;
+  for (int step = 0; step < 24; ++step) {
+    const Drawn drawn{.rate = "29.97",
+                      .seconds = 5,
+                      .picture_ppm = 20,
+                      .picture_phase = 0.00102 + step * 0.0004137,
+                      .picture_rounded = true};
+    wrong += Take(drawn, 1).judge().wrong;
+  }
+  EXPECT_EQ(wrong, 0) << "they part";
+}
+
+Outcome truncated(Drawn drawn) {
+  drawn.picture_rounded = drawn.truncates = true;
+  return Take(drawn, 1).judge();
+}
+
+TEST(TrueTimes, OfTruncatedPicturesThatBeginAtZeroDoNotPassForRounded) {
+  for (const char* rate : {"29.97", "59.94"})
+    EXPECT_EQ(truncated({.evidence = Evidence::zero, .rate = rate}).wrong, 0) << rate;
+}
+
+TEST(TrueTimes, OfTruncatedPicturesThatAreJoinedAreOutByHalfAMillisecondAtMost) {
+  for (const char* rate : {"29.97", "59.94"}) {
+    for (const double phase : {0.00102, 0.00551, 0.00995}) {
+      const Outcome found = truncated({.rate = rate, .seconds = 6, .picture_phase = phase});
+      EXPECT_LT(found.worst, 0.5e-3 * kSampleRate + 1.5) << rate << ", " << phase;
+    }
+  }
+}
+
+// Their timestamps are those of rounded ones that were captured half a millisecond earlier.
+TEST(TrueTimes, KnownIssueTruncatedPicturesThatAreJoinedPlayInStep) {
+  const test::KnownIssue issue("they part");
+  EXPECT_EQ(truncated({.rate = "29.97", .picture_phase = 0.00551}).wrong, 0) << "they part";
 }
 
 TEST(TrueTimes, WhyBlamesTheRoundingOfACameraThatItMutes) {
