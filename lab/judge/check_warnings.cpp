@@ -73,8 +73,13 @@ void check_protection(Hearing& hearing, const StatusAnswer& answer, DestinationI
       const auto is_lossy = [&](ProcessId node) {
         return has_lossy_plane(hearing, fault, node, flow, window);
       };
-      // Either twin may earn `both`.
-      if (!hearing.plant.has_flow(flow) || !std::ranges::all_of(destination.nodes(), is_lossy)) continue;
+      const auto cannot_earn = [&](ProcessId node) {
+        return is_lossy(node) || hearing.faults.is_down(node, window);
+      };
+      // Either twin may earn `both`, but not a dead one.
+      if (!hearing.plant.has_flow(flow) || std::ranges::none_of(destination.nodes(), is_lossy) ||
+          !std::ranges::all_of(destination.nodes(), cannot_earn))
+        continue;
       return hearing.accuse("P6", "false_protection", destination.name, answer.asked,
                             fmt::format("it showed both planes, and one had lost {:.0f}% of {} for 3 s",
                                         100 * fault.loss, hearing.describe(flow)));

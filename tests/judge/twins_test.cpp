@@ -78,8 +78,9 @@ Stage twinned_stage() {
 }
 
 TEST(JudgedTwins, ProtectionIsFalseOnlyIfEachHasALossyPlane) {
-  const auto judged = [](std::initializer_list<const char*> nodes) {
+  const auto judged = [](std::initializer_list<const char*> nodes, bool twin_is_dead = false) {
     Stage stage = twinned_stage();
+    if (twin_is_dead) stage.fault(FaultNote::Kind::down, {"in2"}, 5, 200);
     FaultNote loss{.kind = FaultNote::Kind::loss, .from = stage.due(5), .loss = 0.4};
     for (const char* node : nodes)
       loss.links.push_back(stage.plant().processes[stage.plant().process_ids.at(node)].ports[0].link);
@@ -89,6 +90,7 @@ TEST(JudgedTwins, ProtectionIsFalseOnlyIfEachHasALossyPlane) {
     return kinds(stage.finish());
   };
   EXPECT_THAT(judged({"out", "in2"}), testing::Contains("false_protection"));
+  EXPECT_THAT(judged({"out"}, true), testing::Contains("false_protection"));
   EXPECT_THAT(judged({"out"}), testing::Not(testing::Contains("false_protection")));
 }
 
