@@ -40,6 +40,14 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
     restarted = restarted || reported.state == TakeState::unknown;
     if (reported.state == TakeState::overtaken || (is_over(reported.state) && !has_aired(reported.state)))
       continue;
+    // A cut that went as foretold shows what played before it, while a twin's word on that is still awaited.
+    const bool went_as_foretold = reported.state == TakeState::cut && reported.report == nullptr;
+    for (std::uint32_t level = 0; went_as_foretold && level < played.size(); ++level) {
+      const Take* earlier = take.flows[level] == kKeepFlow ? nullptr : last_to_set(timeline, take, level);
+      if (earlier == nullptr) continue;
+      played[level] = earlier->flows[level];
+      tags.set(level, earlier->tags[level]);
+    }
     RouteResult run{.levels = level_changes(played, take.flows)};
     if (has_aired(reported.state)) conclude(run, reported);
     last = {take.key, played, played, !restarted && (certain || reported.state == TakeState::cut), tags};
