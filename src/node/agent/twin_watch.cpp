@@ -27,6 +27,11 @@ constexpr Nanos kLongGap = 100ms;
 constexpr Nanos kAnsweredWithin = 100ms;
 constexpr Nanos kBetweenAnswers = 10ms;
 
+// After a shorter one they may be queued behind the media. Busy machines have those all the time, so it waits
+// for the answer only near a cut (journal/twins-at-scale.md).
+constexpr Nanos kShortGap = 25ms;
+constexpr Nanos kWordIsFresh = 10ms;
+
 // So that a word fits the least MTU, though its first output always goes.
 constexpr std::size_t kWordBytes = 320;
 constexpr std::size_t kCutsInAWord = 8;
@@ -131,11 +136,16 @@ void TwinWatch::look(PlantTime now, const std::function<bool(Nanos)>& has_stood_
     still_for_ = span;
   }
   const bool moves = still_for_ < kStillFor;
-  if (moves && moved_ != PlantTime{} && now - moved_ > kLongGap) resumed_ = now;
+  const Nanos gap = moves && moved_ != PlantTime{} ? now - moved_ : 0ns;
+  if (gap > kLongGap) resumed_ = now;
+  if (gap > kShortGap) stirred_ = now;
+  const bool has_stirred = abs(now - stirred_) < kAnsweredWithin;
   const bool has_resumed = abs(now - resumed_) < kAnsweredWithin;
   for (auto& [node, sibling] : siblings_) {
     if (!has_resumed || resumed_ == now) sibling.was_alive = sibling.heard > moved_ - timing::kContact;
     sibling.is_awaited = has_resumed && sibling.was_alive && sibling.briefed < resumed_ - kWordIsMissed;
+    sibling.is_awaited_near_a_cut =
+        sibling.is_awaited || (has_stirred && sibling.was_alive && sibling.briefed < stirred_ - kWordIsFresh);
   }
   if (moves) moved_ = now;
 }
@@ -161,7 +171,8 @@ RouteChoice TwinWatch::choose(Crosspoint& crosspoint, FrameNumber frame, bool ma
 bool TwinWatch::may_differ(const Output& output, const Crosspoint& crosspoint, FrameNumber frame,
                            bool may_cut, const Route& route) const {
   const Sibling& sibling = *output.sibling;
-  if (sibling.is_awaited || crosspoint.is_before_twins_cut(frame)) return true;
+  if ((may_cut ? sibling.is_awaited_near_a_cut : sibling.is_awaited) || crosspoint.is_before_twins_cut(frame))
+    return true;
   // It may still hold a link offset of the old source.
   if (still_for_ >= (may_cut ? kStillForNearACut : kStillFor) && sibling.was_alive &&
       abs(now_ - sibling.heard) > (may_cut ? kWordIsMissedNearACut : kWordIsMissed) &&
@@ -175,7 +186,7 @@ Nanos TwinWatch::poll(PlantTime now) {
   Nanos rest = timing::kReportPeriod;
   for (auto& [node, sibling] : siblings_) {
     const bool repeats = abs(now - sibling.repeated) >= (sibling.asks ? kBetweenAnswers : kWordRepeat);
-    const bool is_in_doubt = still_for_ || sibling.is_awaited;
+    const bool is_in_doubt = still_for_ || sibling.is_awaited_near_a_cut;
     if (std::exchange(sibling.has_news, false) || (repeats && !sibling.untold.empty()) ||
         (is_in_doubt && abs(now - sibling.told) >= kBetweenWordsWhileStill)) {
       tell(now, node, {sibling.untold.begin(), sibling.untold.end()}, false);
@@ -203,7 +214,7 @@ void TwinWatch::tell(PlantTime now, ProcessId to, const std::vector<DestinationI
   pb::TwinWord word;
   word.set_sent(epoch_ns(now));
   word.set_repeats(repeats);
-  word.set_asks_for_repeats(siblings_.at(to).is_awaited);
+  word.set_asks_for_repeats(siblings_.at(to).is_awaited_near_a_cut);
   for (const DestinationId id : outputs) {
     pb::TwinWord::Output each;
     each.set_destination(id);

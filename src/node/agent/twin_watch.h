@@ -46,8 +46,9 @@ class TwinWatch {
     PlantTime briefed;      // likewise, the last of a round of repeats
     PlantTime told;
     PlantTime repeated;
-    bool was_alive = false;   // when this node's media last moved
-    bool is_awaited = false;  // its words may have been lost, so its repeats are asked for
+    bool was_alive = false;              // when this node's media last moved
+    bool is_awaited = false;             // its words may have been lost, so its repeats are asked for
+    bool is_awaited_near_a_cut = false;  // or only held up
   };
   struct Output {
     Sibling* sibling = nullptr;
@@ -68,6 +69,7 @@ class TwinWatch {
   std::optional<Nanos> still_for_;  // its media, at least
   PlantTime moved_;                 // when that was last seen to move
   PlantTime resumed_;               // and first, after a long gap
+  PlantTime stirred_;               // or after a short one
 };
 
 }  // namespace fabric

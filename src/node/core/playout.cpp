@@ -285,9 +285,14 @@ void Playout::advance(LocalTime now, PlantTime time, Switcher& switcher, Group& 
   if (time - group.due > (strain_ == Strain::swamped ? kLatestWhenSwamped : kLatestFrame))
     skip_to(group, std::min(frame_to_resume_at(group, time), end));
   // After a stall, a take for this frame may be still to read. But a frame that can just be on time is not
-  // made late for that, and on a full host the next wake-up would be late too.
-  if (respite_.is_settling() && strain_ < Strain::full &&
-      (time < group.due + kRescue || time > group.due + kOnTime)) {
+  // made late for that, and on a full host the next wake-up would be late too. But a twin's late frame is
+  // covered by the other's, and its wrong one would spoil that.
+  const auto has_twin = [&](std::size_t index) {
+    return plant_->destinations[outputs_[index].id].twin.has_value();
+  };
+  if ((respite_.is_settling() && strain_ < Strain::full &&
+       (time < group.due + kRescue || time > group.due + kOnTime)) ||
+      (respite_.is_settling_at_all() && std::ranges::any_of(group.waiting, has_twin))) {
     group.next_try = std::max(time + kRescuePause, group.due - write_ahead_.used_at(group.rate));
     return;
   }

@@ -17,16 +17,18 @@ class Respite {
   // At each turn, with how late its wake-up was. The stall may have begun at any time since the last.
   void begin_turn(PlantTime now, Nanos late) {
     const PlantTime last = std::exchange(turn_, now);
-    if (now < last) settled_at_ = {};
+    if (now < last) settled_at_ = wholly_settled_at_ = {};
     std::erase_if(stalls_, [&](const Stall& stall) { return stall.end > now || now - stall.end > kMemory; });
     if (late < kShortest || last == PlantTime{}) return;
     stalls_.push_back({last, now});
     // Never twice running, or a node whose every wake-up is late would write nothing.
     if (late >= kHidesATake && last >= settled_at_) settled_at_ = now + kSettling;
+    if (last >= wholly_settled_at_) wholly_settled_at_ = now + kSettling;
   }
 
   // Whether what was sent to the node during a stall may be still to read.
   bool is_settling() const { return turn_ < settled_at_; }
+  bool is_settling_at_all() const { return turn_ < wholly_settled_at_; }  // a short stall can hide a pick
   bool any() const { return !stalls_.empty(); }
 
   // Until when a cut may wait: for as long as the node was stalled, but only until it has had the time to
@@ -58,6 +60,7 @@ class Respite {
   std::vector<Stall> stalls_;  // in order
   PlantTime turn_;
   PlantTime settled_at_;
+  PlantTime wholly_settled_at_;
 };
 
 }  // namespace fabric
