@@ -44,7 +44,39 @@ Six of the 12 lost a few frames or muted them, one did not restore protection, f
 
 One run had the five changes, but not the later mending of restarts and late entries. The hosts withheld about 15% of the CPU time, and the plant without twins played only 89.7% clean.
 The replicas stayed up, but the routers were overloaded from the first second: 65% of frames were clean, on 78 cores. Both twins withheld 0.4% of the frames, and they differed on 795, where it had been about 10,000.
-The judge charged `wrong_source` 1,215 times, which is not traced. **So twins have yet to take a starved machine out of the tail at full size.**
+The judge charged `wrong_source` 1,215 times, which was not traced in that run. **So twins have yet to take a starved machine out of the tail at full size.**
+
+## With thin media
+
+A second run on the 62 machines had thin media, and lasted 60 s. The hosts withheld 16% of the CPU time. The judge of that build charged `wrong_source` on 108,275 of 27 million frames. Comparing the two twins' tapes sorted them.
+
+| Whose fault | Count | Cause |
+|---|---|---|
+| the judge's, since mended | 928 of 936 charges, and 105,271 frames | It took a silent twin's return on its old source for a new cut. So it saw three cuts where the twins differed once, and counted the right source as wrong until the next take. |
+| the product's | 8 charges on 2 outputs, and 3,004 frames | A twin that woke played an overtaken take for one frame. The other frames had the right source, and are counted as above. |
+| the product's | 6 charges of `unnamed_cut`, on 3 outputs | In the two that were read, a marked twin cut on the named frame, and the one that was sending cut a frame later. |
+| the product's | `twins_differ` on 1,079 frames | Of about 36,000 cuts, 700 differed for one to four frames. In 266 the twin that was behind had just been silent or stalled. In 434 it had been playing steadily. |
+
+**So the twins did send wrong frames, but about a hundredth of those charged.** Two changes address the twin that wakes.
+
+- **It hears the other before a cut,** after any gap of 25 ms. Media that moves again does not show that the words behind it have been read. This also stops a twin that was briefly cut off from airing a cancelled cue.
+- **It reads for 2 ms before it writes,** after any stall of 3 ms. A lone node skips that to be on time, and always on a full host.
+
+They were simulated on `tests/drills/plants/twin-machines.toml`, with 60 changes a second, for 20 s on each of seeds 1 to 8. That is 256,000 frames and about 2,990 single takes a cell, and the seeds were used to find the changes.
+One twin and its routers stall for half of the time. In the second column the other's stall for a fifth, and the replicas for 30%. Neither change has been run on real machines.
+
+| | One starved: frames differing | All starved: differing; late; withheld by both; singles failed |
+|---|---|---|
+| before | 12 | 1; 610; 0; 1 |
+| hears the other | 6 | 0; 597; 119; 17 |
+| reads first, but only after a stall of 10 ms | 9 | 2; 905; 0; 3 |
+| both of those | 3 | 1; 937; 102; 16 |
+| **both, after a stall of 3 ms** | 0 | 0; 1,020; 110; 15 |
+
+Waiting for the other on every output after a gap of 10 ms withheld 3,000 to 4,500 of 32,000 frames, and a twin whose control was slow still differed.
+
+**The steady twin is not mended** (`KnownIssue.twins-race-at-a-cut`). It lacks both the take and the other's word, and cannot tell that from the other's death. The other cannot tell its silence from a death either.
+A cure must have the cutting twin tell the other for as long as that one takes to notice a silence, about 50 ms with thin media, unless it answers. That slows every take beside a stalled twin, and was not built.
 
 ## Wrong guesses
 
