@@ -73,6 +73,9 @@ One twin and its routers stall for half of the time. In the second column the ot
 | both of those | 3 | 1; 937; 102; 16 |
 | **both, after a stall of 3 ms** | 0 | 0; 1,020; 110; 15 |
 
+On seeds 101 to 108, which were run once at the end, the first column fell from 7 to 1. With that twin's control also 60 ms slow, it fell only from 972 to 902.
+Of the 500 seeds from 2,480,000,006,000, ten failed before and nine after. Two were mended, and one more now loses a frame that both twins withheld.
+
 Waiting for the other on every output after a gap of 10 ms withheld 3,000 to 4,500 of 32,000 frames, and a twin whose control was slow still differed.
 
 **The steady twin is not mended** (`KnownIssue.twins-race-at-a-cut`). It lacks both the take and the other's word, and cannot tell that from the other's death. The other cannot tell its silence from a death either.
