@@ -18,6 +18,9 @@ Each run had four CPUs of a host whose load average was 45 to 76. The check caug
 | A booking cuts 4.7 s after its feed is back, where the manual says as soon as it can. One booking of 4 s was missed. | The feed stops 0.5 s before the start, and is back 1.5 s after it. | 6.2 s late | 1.9 s late, if it stops 3.5 s before |
 | The as-run log dates a cut that aired by its node's restart, 41 to 47 frames later, as `resumed`. Its reason says that the node cannot tell. | The node is killed within 0.15 s of the cut, on a busy host. | 2 of the 4 that aired | 0 of 5, from 0.2 s |
 
+The second is fixed. A start that had failed rested for 5 s, whatever the cause. If its source was absent it now only waits for that, and is judged every 200 ms.
+The same steps then cut 1.8 s late, in one run, and `LateFeed` has nine times of return.
+
 Also, the as-run line of a good IS-05 connection to an idle spare gives the reason that the spare's video and audio are absent.
 
 ## Promises

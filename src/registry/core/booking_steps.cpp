@@ -7,11 +7,13 @@
 #include "registry/planning/rights.h"
 #include "registry/planning/sources.h"
 #include "registry/state/restored.h"
+#include "registry/state/take_failures.h"
 
 namespace fabric::registry {
 namespace {
 
-// A take that fails has fetched for seconds, and raised an alarm.
+// A take that fails has fetched for seconds, and raised an alarm. One whose source was absent needs no rest,
+// since it is refused until that is back.
 constexpr Nanos kRestAfterFailure = 5s;
 
 // These begin an end's reason. After the first, `then` is tried again once the booking has left the link.
@@ -117,7 +119,7 @@ void BookingSteps::follow(BookedEdge edge, int place) {
     // An operator's cancel is final. A lock that came in the last moment may go again in time.
     const bool may_retry = !is_called_off(route->state) || !salvo->locks.empty();
     set(step, may_retry ? Step::WAITING : Step::LEFT, route->reason);
-    if (has_failed) return;
+    if (has_failed && !route->reason.starts_with(kSourceWasAbsent)) return;
   }
   step.clear_time();
 }

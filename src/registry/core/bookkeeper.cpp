@@ -5,6 +5,7 @@
 #include "control/digest.h"
 #include "registry/planning/booking_terms.h"
 #include "registry/planning/rights.h"
+#include "registry/planning/sources.h"
 #include "registry/state/content.h"
 
 namespace fabric::registry {
@@ -13,6 +14,17 @@ namespace {
 // Around its due time a booking is tried at every look, since the one before it is then leaving the link.
 constexpr Nanos kLookAtBookings = 50ms;
 constexpr Nanos kTryBookingAgain = 1s;
+
+// A source's return is news in its node's next report, so such a wait is judged at that pace.
+Nanos rest_before(const Context& context, const std::map<int, RouteRequest>& refused) {
+  const auto is_absent = [&](FlowId flow) {
+    return is_flow(flow) && !absence(context, whole_flow(flow)).empty();
+  };
+  const auto awaits_source = [&](const auto& each) {
+    return std::ranges::any_of(each.second.flows, is_absent);
+  };
+  return std::ranges::any_of(refused, awaits_source) ? timing::kReportPeriod : kTryBookingAgain;
+}
 
 }  // namespace
 
@@ -129,7 +141,7 @@ std::optional<SalvoRequest> Bookkeeper::prepare(BookingSteps& steps, BookedEdge 
   }
   if (!salvo.routes.empty()) return salvo;
   if (now > due + kBookingLead && now < end_of(steps.booking) - 2 * kBookingLead)
-    rest_until_[steps.booking.name()] = context_.steady() + kTryBookingAgain;
+    rest_until_[steps.booking.name()] = context_.steady() + rest_before(context_, takes);
   return std::nullopt;
 }
 

@@ -9,6 +9,7 @@
 #include "control/codec.h"
 #include "registry/state/as_run.h"
 #include "registry/state/miss_cause.h"
+#include "registry/state/take_failures.h"
 
 namespace fabric::registry {
 namespace {
@@ -45,7 +46,7 @@ std::string why_failed(const pb::AmendEntry& entry, DestinationId destination) {
     return "it was a panel's press, and could not cut within 5 s";
   return std::ranges::binary_search(entry.unreached(), destination)
              ? "its source was present, but its media did not arrive"
-             : "its source was absent for a second";
+             : std::string(kSourceWasAbsent);
 }
 
 ReportedTake reported_in(const pb::TakeReport& report) {

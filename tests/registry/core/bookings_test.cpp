@@ -261,6 +261,26 @@ TEST_F(Bookings, ALateTruckIsTakenWhenItComesUnlessSomebodyHasSwitchedSince) {
   EXPECT_EQ(playing("mon1") + playing("mon2"), "-first");
 }
 
+class LateFeed : public Bookings, public testing::WithParamInterface<int> {};
+
+// The feed stops after the salvo is accepted, and is back that many milliseconds after the start.
+TEST_P(LateFeed, IsTakenAsSoonAsItIsBack) {
+  const PlantTime start = in(3s);
+  const PlantTime back = start + GetParam() * 1ms;
+  accepted(booking("match", {route("mon1", "cam1")}, start, start + 20s));
+  run_to(start - 500ms);
+  Fault loss{.kind = FaultKind::essence_loss, .start = sim.now(), .targets = {process("in2")}};
+  loss.flows = route("mon1", "cam1").flows;
+  loss.end = TrueTime{back.time_since_epoch()};
+  sim.inject(loss);
+  run_to(back + 600ms);
+  EXPECT_EQ(playing("mon1"), "cam1");
+  EXPECT_LE(salvos_of_bookings(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Returns, LateFeed,
+                         testing::Values(700, 800, 900, 1000, 1100, 1200, 1500, 2200, 4100));
+
 TEST_F(Bookings, ItIsExtendedAndCancelledOnAir) {
   const PlantTime end = in(6s);
   accepted(booking("match", {route("mon1", "cam1")}, std::nullopt, end));
