@@ -23,6 +23,9 @@ when the take arrived, and the forced take cut to an empty buffer. Now the node 
 The same trials then gave 0 of 14, and `nmos_node.HandedSpare` forces the race. Listening on for a while after every last receiver was not tried:
 a unicast port's next sender could then pass for a restart of the last.
 
+The second is fixed. A start that had failed rested for 5 s, whatever the cause. If its source was absent it now only waits for that, and is judged every 200 ms.
+The same steps then cut 1.8 s late, in one run, and `LateFeed` has nine times of return.
+
 Also, the as-run line of a good IS-05 connection to an idle spare gave the reason that the spare's video and audio were absent. That is fixed too:
 nobody listens to an idle spare, so the registry no longer warns of its absence to an IS-05 activation.
 
