@@ -4,6 +4,7 @@
 #include <boost/icl/interval_set.hpp>
 
 #include "base/media/output.h"
+#include "control/timeline.h"
 #include "control/timing.h"
 
 namespace fabric::as_run {
