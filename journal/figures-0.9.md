@@ -4,7 +4,7 @@
 
 0.9.0 is [the set-aside work](merging-the-set-aside-work.md), a124d363, with 0.8.0's fixes. It was to play `match-day` with no broken promise, on at most 1.1 times the cores of a124d363.
 
-[The latest runs](#again-at-556414c2) are of 556414c2. The first were of 29b4201c, which the tables call 0.9.0.
+[The latest runs](#again-at-036265d2) are of 036265d2. The first were of 29b4201c, which the tables call 0.9.0.
 
 **29b4201c does, but more of its takes missed their frame, and the cause was not found.** Its median was 9.12 cores against 9.10, and its mean 1.04 times as high. The three pairs gave 1.01, 1.13 and 1.00,
 and a124d363's own runs differ by 19%, so a cost of a tenth is not ruled out.
@@ -182,3 +182,57 @@ No run is left out, and no frame was misaligned.
 - 75 salvos are too few for a p99, which needs 1,000.
 - With the leader frozen, 14 of 4,623 singles missed their frame, against a124d363's 4 of 4,619. And e843fb96, on another machine, had needed only 133 to 170 ms. The two were not run in turn.
 - The host starved none of these runs of 556414c2, so they say nothing of [the starved runs](#the-starved-runs).
+
+## Again at 036265d2
+
+036265d2 keeps far sources [on standby](standby.md) by default. It ran in turn with a124d363 by [the same method](#beside-a124d363), on another such machine, with seeds 175201 to 175203 in order.
+In each turn a124d363 played only `match-day`, to save time, and 036265d2 then played its four drills. The metered one is `match-day` with `metered = true` on the links from the core to the venues and rooms, which turns standby off.
+No run is left out, and no frame was misaligned.
+
+| Drill | Build | Withheld, s | Cores | MiB | Clean, % | Big salvos | Small salvos | Singles | Rescheduled | Split | The judge |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `match-day --seconds 50` | a124d363 | 1.9 | 8.20 | 4802 2056 | 100 | 0/25 45.8 53.5 53.5 | 0/1662 28.0 46.5 49.7 | 1/2517 21.1 37.0 48.5 | 0/1 51.6 51.6 51.6 | 0 | passed |
+| | a124d363 | 1.4 | 7.70 | 4765 2033 | 100 | 0/25 39.4 51.6 51.6 | 0/1651 28.4 47.9 57.3 | 0/2416 21.1 36.6 49.2 | 0/0 | 0 | passed |
+| | a124d363 | 0.6 | 7.44 | 4762 2036 | 100 | 0/25 40.3 54.4 54.4 | 4/1656 27.3 47.0 54.7 | 9/2502 21.0 34.9 45.9 | 0/13 87.1 96.8 96.8 | 0 | passed |
+| | 036265d2 | 1.1 | 6.91 | 5156 2060 | 100 | 0/25 45.6 53.3 53.3 | 0/1662 25.9 36.1 41.5 | 0/2515 21.1 31.9 45.8 | 0/0 | 0 | passed |
+| | 036265d2 | 1.1 | 6.92 | 5250 2053 | 100 | 0/25 46.4 58.4 58.4 | 1/1651 26.2 36.8 52.5 | 2/2416 20.7 31.3 42.2 | 0/2 58.3 93.0 93.0 | 0 | passed |
+| | 036265d2 | 0.8 | 6.48 | 5114 2016 | 100 | 0/25 44.8 56.6 56.6 | 0/1656 25.5 35.5 44.1 | 0/2502 20.5 30.8 37.7 | 0/0 | 0 | passed |
+| metered, `--seconds 25` | 036265d2 | 0.8 | 6.67 | 5140 2036 | 100 | 0/13 43.4 51.9 51.9 | 0/805 26.4 45.0 49.1 | 0/1251 21.2 38.0 47.9 | 0/0 | 0 | passed |
+| | 036265d2 | 0.9 | 6.74 | 5138 2042 | 100 | 0/13 43.1 52.8 52.8 | 0/799 27.4 46.6 49.7 | 0/1267 21.7 35.4 52.9 | 0/0 | 0 | passed |
+| | 036265d2 | 0.5 | 6.41 | 5122 2025 | 100 | 0/13 45.0 51.8 51.8 | 2/819 27.2 45.5 59.4 | 0/1238 20.6 34.6 47.9 | 0/2 86.1 87.9 87.9 | 0 | passed |
+| `leader-killed` | 036265d2 | 0.4 | 7.50 | 5032 1938 | 100 | 0/6 83.6 100.4 100.4 | 0/1010 26.8 54.7 88.2 | 1/1594 22.6 58.9 92.9 | 0/1 71.0 71.0 71.0 | 0 | passed |
+| | 036265d2 | 0.3 | 7.54 | 5084 1975 | 100 | 0/6 80.2 96.0 96.0 | 0/1018 26.3 45.1 63.4 | 1/1515 21.5 43.8 63.4 | 0/1 53.3 53.3 53.3 | 0 | passed |
+| | 036265d2 | 0.5 | 7.42 | 5066 1963 | 100 | 0/6 83.2 94.7 94.7 | 1/1025 26.8 63.3 84.0 | 3/1622 22.6 55.0 88.2 | 0/4 54.7 80.2 80.2 | 0 | passed |
+| `leader-frozen` | 036265d2 | 1.3 | 7.40 | 5110 2017 | 100 | 0/6 97.5 104.3 104.3 | 0/1010 27.8 63.3 92.0 | 0/1593 22.6 64.1 96.8 | 0/0 | 0 | passed |
+| | 036265d2 | 0.4 | 7.54 | 5104 2010 | 100 | 0/6 92.3 103.4 103.4 | 0/1018 26.4 61.1 74.0 | 2/1516 21.4 59.8 85.5 | 0/2 52.9 53.4 53.4 | 0 | passed |
+| | 036265d2 | 0.4 | 7.01 | 5143 2040 | 100 | 0/6 94.6 105.6 105.6 | 0/1025 26.6 89.4 111.9 | 2/1621 22.1 68.9 101.0 | 0/2 52.5 53.3 53.3 | 0 | passed |
+
+**Only the aims for singles, and for failed big salvos, are met.** Calm big salvos were slower than a124d363's in two pairs of three.
+
+| | Aim | a124d363 | 036265d2 |
+|---|---|---|---|
+| `match-day`: the slowest of 75 big salvos, ms | a p99 of 46 | 54.4 | 58.4 |
+| singles' p99, ms | 33 | 34.9 to 37.0 | 30.8 to 31.9 |
+| cores, as a ratio in each pair | 0.75 | | 0.84, 0.90, 0.87 |
+| the leader killed or frozen: big salvos failed | none | not run | 0 of 36 |
+| `leader-killed`: the slowest take of each run, ms | 100 | not run | 100.4, 96.0, 94.7 |
+| `leader-frozen`: the same | 100 | not run | 104.3, 103.4, 111.9 |
+
+- 556414c2, on another machine, needed 92 ms with the leader killed and 161 to 199 with it frozen. The two were not run in turn.
+- The p99s leave out failed takes, which in `match-day` were at most 0.4% of a run's singles, and 0.1% for 036265d2.
+- In 036265d2's second `match-day`, three takes failed but only two have a time as rescheduled. The third was not traced.
+
+### Standby alone
+
+| 036265d2 | Metered | With standby |
+|---|---|---|
+| singles' p99, ms | 38.0, 35.4, 34.6 | 31.9, 31.3, 30.8 |
+| small salvos' p99, ms | 45.0, 46.6, 45.5 | 36.1, 36.8, 35.5 |
+| big salvos' median, ms | 43.4, 43.1, 45.0 | 45.6, 46.4, 44.8 |
+| the slowest big salvo, ms | 51.9, 52.8, 51.8 | 53.3, 58.4, 56.6 |
+| cores | 6.67, 6.74, 6.41 | 6.91, 6.92, 6.48 |
+
+Standby takes 4 to 6 ms off singles' p99 and 9 to 10 off small salvos', for 1% to 4% more cores. The metered runs were half as long, so they had fewer chances of a slow salvo, and their cores compare only roughly.
+
+**Big salvos gain nothing, and may lose 2 ms.** The simulation had promised them [16 ms at the median](standby.md#the-cheapest-part-that-gains), but its salvos had 100 routes and these have 500.
+The cause was not traced. In [an earlier run with every source named](standby.md#who-decides), the entry set the frame and not the media.

@@ -32,7 +32,7 @@ These are simulated, with a cost for work: `tenth.toml` with a link offset of 40
 So one plane is enough, and nothing is gained by coming nearer than the entry's own way. The model's cores stayed within 1.5% in every row. It is cheap because most sources are watched already.
 Keeping only the popular or recent flows was not built, since a salvo waits for its coldest.
 
-The default is therefore to keep one plane of each flow at the router farthest upstream that is still within 5 ms of the destinations. That gave 22 and 34 ms in 16 salvos. **It has not been measured on a calm real host.**
+The default is therefore to keep one plane of each flow at the router farthest upstream that is still within 5 ms of the destinations. That gave 22 and 34 ms in 16 salvos. **[On a calm real host](figures-0.9.md#standby-alone) singles and small salvos gained, but big salvos did not.**
 It applies only where the links carry most of those flows already, so a plant with many idle sources gets none, and no link's traffic more than doubles.
 
 ## A wrong guess
