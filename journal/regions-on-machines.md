@@ -39,3 +39,7 @@ The limit is 36 ms at the median. Until 90% of a salvo's nodes were ready, the r
 r2 was shedding outputs from its first second, which is why it was never all live. One region alone fails in the same way, with one room at 33%.
 
 So three do not hold, and ten were not run. These rooms had no [twins](twins.md), and no bare loop was run beside them.
+
+## A region's power cut
+
+No region has been lost on separate machines. When one of three is killed whole under load, do the others go on switching, and does it come back by itself?
