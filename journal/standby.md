@@ -32,7 +32,7 @@ These are simulated, with a cost for work: `tenth.toml` with a link offset of 40
 So one plane is enough, and nothing is gained by coming nearer than the entry's own way. The model's cores stayed within 1.5% in every row. It is cheap because most sources are watched already.
 Keeping only the popular or recent flows was not built, since a salvo waits for its coldest.
 
-The default is therefore to keep one plane of each flow at the router farthest upstream that is still within 5 ms of the destinations. That gave 22 and 34 ms in 16 salvos. **It has not been measured on a calm real host.**
+The default is therefore to keep one plane of each flow at the router farthest upstream that is still within 5 ms of the destinations. That gave 22 and 34 ms in 16 salvos. **[On a calm real host](figures-0.9.md#standby-alone) singles and small salvos gained, but big salvos did not.**
 It applies only where the links carry most of those flows already, so a plant with many idle sources gets none, and no link's traffic more than doubles.
 
 ## A wrong guess
@@ -45,3 +45,11 @@ Stopping for any strain made that 2 and 5. The counts are too small to say wheth
 A router's list goes or stays whole, so one strained venue stops it for all that share that router.
 
 The seeded search's plants have too few flows for it. With the least number set to one, two more of 500 seeds ended a plane short. The scenario of one, 1799730000000047, does that for 4 of 220 draws of its noise without standby, and for 6 with it. The cause was not traced.
+
+## The rules in detail
+
+The router is within 5 ms of the destinations, by the delays in the plant file. It keeps its flows only while:
+
+- they are at least 32, and their links carry 60% of that traffic already, or 50% once they flow;
+- no link on their way would be over half full, or has lost packets in the last minute;
+- no process on their way has been strained in the last 10 s.
