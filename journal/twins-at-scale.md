@@ -63,7 +63,7 @@ A second run on the 62 machines had thin media, and lasted 60 s. The hosts withh
 - **It reads for 2 ms before it writes,** after any stall of 3 ms. A lone node skips that to be on time, and always on a full host.
 
 They were simulated on `tests/drills/plants/twin-machines.toml`, with 60 changes a second, for 20 s on each of seeds 1 to 8. That is 256,000 frames and about 2,990 single takes a cell, and the seeds were used to find the changes.
-One twin and its routers stall for half of the time. In the second column the other's stall for a fifth, and the replicas for 30%. Neither change has been run on real machines.
+One twin and its routers stall for half of the time. In the second column the other's stall for a fifth, and the replicas for 30%. On real processes on one host, no cancelled cue aired in 24 tries. Neither change has been run on starved real machines.
 
 | | One starved: frames differing | All starved: differing; late; withheld by both; singles failed |
 |---|---|---|
