@@ -17,8 +17,8 @@ Tunnels that use the machines' own cores joined them, and their processors may d
 
 | Set | Build; seconds | Withheld, mean; starved machines | Big salvos failed | Singles failed; median, ms | Clean frames | Cores |
 |---|---|---|---|---|---|---|
-| first | 5102bbfb; 90 | 20%; 15 | 45 of 45 | 9.5%; 70 | 84.9% | 48.1 |
-| | 5102bbfb; 90 | 19%; 15 | 42 of 45 | 6.1%; 71 | 89.3% | 45.5 |
+| first | 5102bbfb; 90 | 19%; 15 | 45 of 45 | 9.5%; 70 | 84.9% | 48.1 |
+| | 5102bbfb; 90 | 19%; 14 | 42 of 45 | 6.1%; 71 | 89.3% | 45.5 |
 | | the bare loop; 60 | | | | 91.1% | |
 | | a124d363; 90 | 16%; 13 | 45 of 45 | 10.6%; 103 | 85.5% | 40.7 |
 | second | a99d6d89, twins; 90 | 16%; 20 of 62 | 45 of 45 | 70%; never | 65.5% | 77.7 |
