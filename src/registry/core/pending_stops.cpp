@@ -1,6 +1,26 @@
 #include "registry/core/pending_stops.h"
 
 namespace fabric::registry {
+namespace {
+
+bool is_reported_over(const Context& context, DestinationId destination, const Take* take) {
+  return take != nullptr && !take->yields &&
+         is_one_of(context.evidence.takes().of(context.plant, context.era(), destination, *take).state,
+                   {TakeState::cut, TakeState::replaced});
+}
+
+// A lock then finds nothing of it to stop.
+bool is_reported_over(const Context& context, SalvoKey key) {
+  const auto salvo = context.state.history().record(key);
+  return salvo && std::ranges::all_of(salvo->result.routes, [&](const RouteResult& route) {
+           if (!is_pending(route.state)) return route.state != TakeState::relayed;
+           return route.destination != kNoDestination &&
+                  is_reported_over(context, route.destination,
+                                   context.state.timeline(route.destination).find(salvo->entry));
+         });
+}
+
+}  // namespace
 
 // A new frame that followed a cancel or a lock into the log would put on air what that was meant to stop.
 bool PendingStops::is_stopping(const Record& salvo) const {
@@ -25,15 +45,22 @@ bool PendingStops::may_be_recalled(SalvoKey key) const {
 }
 
 // The salvos that have a take for a destination whose lock is on its way. One that waits in the queue counts,
-// since it may have been sent before their frames.
+// since it may have been sent before their frames. But it must not keep a salvo that is over from being
+// settled: it may be waiting behind an armed salvo, which is waiting for just that.
 boost::unordered_flat_set<SalvoKey> PendingStops::find_met_by_locks() const {
   boost::unordered_flat_set<SalvoKey> keys;
-  std::vector<DestinationId> destinations = leader_.queue().to_be_locked();
-  for (const auto& [destination, entries] : under_way_.locking()) destinations.push_back(destination);
-  for (const DestinationId destination : destinations) {
-    if (destination >= context_.state.destinations()) continue;
-    for (const Take& take : context_.state.timeline(destination).takes) keys.insert(take.key);
-  }
+  boost::unordered_flat_set<SalvoKey> over;
+  const auto meet = [&](DestinationId destination, bool is_queued) {
+    if (destination >= context_.state.destinations()) return;
+    for (const Take& take : context_.state.timeline(destination).takes) {
+      if (keys.contains(take.key) || over.contains(take.key)) continue;
+      const bool is_over =
+          is_queued && is_reported_over(context_, destination, &take) && is_reported_over(context_, take.key);
+      (is_over ? over : keys).insert(take.key);
+    }
+  };
+  for (const auto& [destination, entries] : under_way_.locking()) meet(destination, false);
+  for (const DestinationId destination : leader_.queue().to_be_locked()) meet(destination, true);
   return keys;
 }
 
