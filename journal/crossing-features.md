@@ -53,7 +53,7 @@ A seed costs about 0.45 s of CPU.
 | `protection_not_restored`, `not_healed` | 7, 4 | no |
 | `muted` | 5 | no |
 | `not_live`: outputs that play show `stale` for 5 s | 1 | `KnownIssue.old-disks-lack-an-edition` |
-| `mislabelled`: the judge never saw one change of offset | 1 | `KnownIssue.unseen-change-of-offset` |
+| `mislabelled`: the judge never saw one change of offset | 1 | `unseen-change-of-offset`, since fixed |
 
 Two seeds of a search of the recovery themes alone gave a cue's frame one late. That was fixed after this run.
 

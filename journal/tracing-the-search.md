@@ -26,3 +26,20 @@ Two-clock audio was muted by hosts that stall (777, 3375, 10452), or by jitter o
 With these fixes and those of the picks, 3,000 seeds from 1799720000003000 had no false status and no muted route at the end. 18 failed:
 9 for an outage that the as-run log lacked, 4 that stayed `single` after changes of path, 4 that lost up to five frames, and one on which `both` came back late.
 Of 300 seeds with regions, from 9000000500000, only the one in the table failed.
+
+## Five more wrong answers
+
+These came from searches that began at 1799700000000000, 1799710000000000 and 1799800000000000. Each is kept as a drill.
+
+| Charge | Seed | Cause | Who was wrong |
+|---|---|---|---|
+| `unfounded_refusal` | 1799710000004379 | An armed salvo waited for one that had passed it to be settled. That was held for a lock, which was queued behind the armed salvo. After 1.2 s a healthy node was blamed. | The plant. A queued lock no longer holds a salvo that its nodes report as over. |
+| `not_linearizable` | 1799800000005560 | While a link offset grew, two house frames fell on one frame of the destination, where the later take wins. The judge ordered takes by the first link offset. | The judge |
+| `unlogged_outage` | 1799800000005913 | The log had exactly the frames that were skipped, dated by the old link offset that their node still had. The judge dated them by the new one, and so put the last after the `clear` line. | The judge |
+| `mislabelled` | 1799710000003335 | [The answer to a change of link offset was lost](bugs/judge-misses-a-change-of-offset.md). | The judge |
+| `unfounded_refusal` | 1799700000000558 | Two disks were lost, and an unlock with them, while the node was cut off. P1 assumes one disk at most, and no replica could know. | The judge |
+
+Letting the lock pass the armed salvo would also have ended the first one's wait, but would have changed the order of one user's requests.
+
+Of the 8,000 seeds from 1799800000000000, six muted 3 to 14 frames of two-clock audio. In three of them one plane of a long link had just gained slight jitter, as in `drills.KnownIssue.seed-611000000159`,
+and in the others that link had changed its delay. They were only sorted by their faults.

@@ -20,6 +20,7 @@
 #include "lab/harness/files.h"
 #include "lab/harness/real_weather.h"
 #include "lab/judge/grid.h"
+#include "lab/judge/tape.h"
 
 namespace fabric::lab {
 namespace {
@@ -187,7 +188,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
                             Judge& judge, bool watch_host, std::optional<double> cpus, bool audits,
                             const std::vector<int>& all_cpus, Company* company, Across* across) {
   const auto meet = [&] { company != nullptr ? company->meet(harness) : void(); };
-  AnswerCheck history(plant);
+  AnswerCheck history(plant, [&](DestinationId id) -> const Grid& { return judge.tape(id).grid(); });
   Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience,
                   drill.asks_at_once);
   Injuries injuries(plant, harness, clients, judge);

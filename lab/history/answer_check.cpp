@@ -32,6 +32,15 @@ bool has_played(const boost::json::value& answer, std::size_t route) {
                              [](const auto& level) { return !field(level, "frame").is_null(); });
 }
 
+// The frame by which the registry orders a salvo's take.
+FrameNumber place_of(const Grid& grid, Nanos instant) {
+  const auto due = [&](std::int64_t frame) { return grid.start(frame + 1) + grid.announced_offset(frame); };
+  std::int64_t frame = grid.first_due_at(instant);
+  while (due(frame - 1) >= instant) --frame;
+  while (due(frame) < instant) ++frame;
+  return FrameNumber{frame};
+}
+
 }  // namespace
 
 void AnswerCheck::record(const Exchange& exchange, bool confirmed) {
@@ -98,6 +107,7 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
   const Destination& destination = plant_.destinations[id];
   const PlantTime named{Nanos{value_to<std::int64_t>(first.json.at("time_ns"))}};
   const TrueTime due{named.time_since_epoch()};
+  const FrameNumber place = place_of(grid_of_(id), named.time_since_epoch());
   const bool immediate = field(salvo.request, "frame").is_null();
   // One that was replaced before its first answer may have been wanted until then.
   const bool taken_over = field(first.json.at("routes").at(route), "replaced") == true;
@@ -127,8 +137,7 @@ void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& level
       continue;
     auto& [takes, steps] = levels[{id, level}];
     const std::size_t take = takes.size();
-    takes.push_back({source, first_frame_due(named, destination.rate, destination.link_offset), immediate,
-                     named, ended != salvo.accepted.end()});
+    takes.push_back({source, place, immediate, named, ended != salvo.accepted.end()});
     steps.push_back({Step::Kind::commit, salvo.sent, first.until, take});
     if (!immediate) steps.push_back({Step::Kind::come_due, due - kClockSlack, wanted_by, take});
     if (ended != salvo.accepted.end()) {

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <boost/json/value.hpp>
+#include <functional>
 #include <map>
 
 #include "lab/history/linearize.h"
 #include "lab/judge/evidence.h"
+#include "lab/judge/grid.h"
 #include "lab/judge/holds.h"
 #include "lab/judge/verdict.h"
 
@@ -13,7 +15,9 @@ namespace fabric::lab {
 
 class AnswerCheck {
  public:
-  explicit AnswerCheck(const Plant& plant) : plant_(plant) {}
+  // A destination's grid has the changes to its link offset, and is asked for only by `check`.
+  AnswerCheck(const Plant& plant, std::function<const Grid&(DestinationId)> grid_of)
+      : plant_(plant), grid_of_(std::move(grid_of)) {}
 
   // A list of destinations counts only if a quorum `confirmed` it.
   void record(const Exchange& exchange, bool confirmed);
@@ -46,6 +50,7 @@ class AnswerCheck {
   void add_reads(const Answer& list, Levels& levels) const;
 
   const Plant& plant_;
+  std::function<const Grid&(DestinationId)> grid_of_;
   std::map<std::string, Salvo> salvos_;
   std::vector<Answer> lists_;
   TrueTime first_lock_ = TrueTime::max();  // a lock cancels takes too

@@ -122,9 +122,11 @@ class Audit {
     }
   }
 
+  // A line's time is by the link offset that its node had, which a skipped frame does not show.
   const Line* last_of(std::int64_t frame, std::initializer_list<std::string_view> results) const {
     const auto last = std::find_if(lines_.rbegin(), lines_.rend(), [&](const Line& line) {
-      return line.time <= tape_.grid().due(frame) + 1us && std::ranges::count(results, line.result) != 0;
+      return line.time <= tape_.grid().due(frame) + 1us && (line.result != "clear" || line.frame <= frame) &&
+             std::ranges::count(results, line.result) != 0;
     });
     return last == lines_.rend() ? nullptr : &*last;
   }

@@ -187,9 +187,11 @@ class Grounds {
                                 [&](const Take& other) { return other.destination == take_->destination; });
   }
 
+  // An unlock that was lost with most of the disks comes back only from its node.
   bool is_locked() const {
+    const TrueTime since = log_went_back() && node_is_out_of_reach() ? TrueTime::min() : window_.from;
     return refused_.destination && !salvo_.overrides &&
-           ledger_.holds.lock(*refused_.destination).may_be_on(window_);
+           ledger_.holds.lock(*refused_.destination).may_be_on({since, window_.until});
   }
 
   bool is_ahead_of_an_undone_salvo() const {

@@ -38,6 +38,9 @@ class Grid {
 
   bool has_changes() const { return latest() != nullptr; }
 
+  // By the changes alone, as the registry has it, whatever the frame's node had.
+  Nanos announced_offset(std::int64_t frame) const { return offset_by(latest(), frame); }
+
   // The first frame of the first change that a node lacks, if it gives a frame a certain offset. Changes may
   // agree on a frame, so that is known only within bounds.
   struct Lack {

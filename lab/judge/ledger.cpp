@@ -140,6 +140,9 @@ void Ledger::record_other_change(const Exchange& exchange, const json::value& re
   if (field(reply, "outcome") == "accepted" && field(reply, "dry_run") != true) {
     for (const json::value& row : items(field(reply, "link_offsets"))) record_offset(exchange, row);
   }
+  if (exchange.target == "/api/v1/admin/plant/link-offsets" && field(reply, "outcome") != "accepted" &&
+      !is_refusal(exchange, reply))
+    record_unanswered_offsets(exchange);
   if (exchange.target.starts_with("/api/v1/admin/recover") && field(reply, "outcome") == "accepted")
     recoveries.push_back(exchange.answered);
   if (exchange.target == "/api/v1/acknowledge") record_acknowledgement(exchange, reply);

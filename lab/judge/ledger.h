@@ -203,12 +203,16 @@ class Ledger {
   void add_takes(Salvo& salvo, const boost::json::value& routes);
   void apply(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
   void record_offset(const Exchange& exchange, const boost::json::value& row);
+  void record_unanswered_offsets(const Exchange& exchange);
+  void find_unanswered_offset(const Exchange& exchange, DestinationId id, std::int64_t next, Nanos from);
+  void announce_offset(const Exchange& exchange, DestinationId id, std::int64_t frame, Nanos offset);
   void record_status(const Exchange& exchange, const boost::json::value& reply, bool destinations);
   std::uint32_t keep_wanted(DestinationId destination, const boost::json::value& wanted);
 
   const Plant& plant_;
   std::span<const Tape> tapes_;                       // for their grids
   std::map<DestinationId, TrueTime> offset_learned_;  // its latest change
+  std::map<DestinationId, std::vector<Nanos>> unanswered_offsets_;
   // Frames that are misnamed, unless a change of link offset that the judge has yet to hear of gives them.
   std::vector<std::pair<Take*, std::int64_t>> unexplained_frames_;
   std::unordered_map<std::string, Salvo*> by_id_;

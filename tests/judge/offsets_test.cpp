@@ -64,6 +64,29 @@ TEST(OffsetChanges, OneThatIsNeverAnnouncedIsMislabelled) {
   EXPECT_EQ(stage.finish().unclean["mislabelled"], 3 * 87U);  // the last three are due after the end
 }
 
+// A rise is asked for, and answered with `status`. Ten frames into it, a fall to 40 ms begins `from_ms`.
+std::vector<std::string> with_unseen_rise(const char* asked, int status, double from_ms) {
+  Stage stage;
+  stage.record("POST", "/api/v1/admin/plant/link-offsets",
+               fmt::format(R"({{"link_offsets": {{"mon1": "{}"}}}})", asked), 10, status, "");
+  stage.record("POST", "/api/v1/admin/plant/link-offsets", "{}", 20, 200,
+               fmt::format(R"({{"outcome": "accepted", "link_offsets": [{{"name": "mon1",
+                               "link_offset_change": {{"frame": {}, "from_ms": {}, "to_ms": 40}}}}]}})",
+                           stage.absolute(kFirstSlewed + 10), from_ms));
+  stage.play(200, on("mon1", kFirstSlewed, kFirstSlewed + 20, [](Shot& shot) {
+               output_with(shot, 52500us - 1250us * std::abs(shot.number - kFirstSlewed - 9));
+             }));
+  return kinds(stage.finish());
+}
+
+TEST(OffsetChanges, OneWhoseAnswerIsLostIsKnownByWhereTheNextBegins) {
+  EXPECT_THAT(with_unseen_rise("100ms", 0, 52.5), IsEmpty());
+  EXPECT_THAT(with_unseen_rise("100ms", 0, 51.25), ElementsAre("mislabelled"));
+  EXPECT_THAT(with_unseen_rise("100ms", 400, 52.5), ElementsAre("mislabelled"));
+  EXPECT_THAT(with_unseen_rise("50ms", 0, 52.5), ElementsAre("mislabelled"));
+  EXPECT_THAT(with_unseen_rise("auto", 0, 52.5), ElementsAre("mislabelled"));
+}
+
 struct Outage {
   Kind kind = Kind::partition;
   std::vector<std::string> processes{"out"};
@@ -132,6 +155,22 @@ TEST(OffsetChanges, TheLogMustDateACutByTheOffsetThatItWasMadeOn) {
       log.lines.push_back(
           {stage.absolute(171) * 20ms + offset, "mon1", level, "cut", "cue", "cam2", stage.absolute(170)});
     EXPECT_EQ(stage.judge().audit(log, stage.due(300)).size(), offset == 40ms ? 0U : 3U);
+  }
+}
+
+TEST(OffsetChanges, TheLogMustHaveEveryFrameThatWasSkippedOnAnOldOffset) {
+  for (const std::int64_t cleared : {179, 180}) {
+    Stage stage;
+    announce_offset(stage, kFirstSlewed, 100ms);
+    stage.fault(Kind::partition, {"out"}, 5, 200);
+    stage.play(350, rise_heard_on(210, on("mon1", 170, 180, [](Shot& shot) { shot.skip = true; })));
+    stage.finish();
+    LogAsRead log{"reg1"};
+    for (const auto& [result, frame] :
+         {std::pair<const char*, std::int64_t>("skipped", 170), {"clear", cleared}})
+      log.lines.push_back(
+          {stage.absolute(frame + 1) * 20ms + 40ms, "mon1", "", result, "", "", stage.absolute(frame)});
+    EXPECT_EQ(stage.judge().audit(log, stage.due(300)).size(), cleared == 180 ? 0U : 1U);
   }
 }
 

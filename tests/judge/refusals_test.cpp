@@ -49,6 +49,22 @@ TEST(Refusals, NoCauseHoldsInAHealthyPlant) {
     EXPECT_FALSE(refusal_stands(reason)) << reason;
 }
 
+TEST(Refusals, ALiftedLockIsACauseOnlyIfMostDisksWereLostAndItsNodeIsAway) {
+  const auto stands = [](bool was_locked, int disks_lost, bool node_away) {
+    return refusal_stands("locked by ada: on air", [=](Stage& stage) {
+      if (was_locked) stage.change_lock("locks", "mon1", 10);
+      stage.change_lock("unlock", "mon1", 20);
+      for (int disk = 1; disk <= disks_lost; ++disk)
+        stage.fault(Kind::disk, {fmt::format("reg{}", disk)}, 30, 30);
+      if (node_away) stage.fault(Kind::partition, {"out"}, 30, 310);
+    });
+  };
+  EXPECT_TRUE(stands(true, 2, true));
+  EXPECT_FALSE(stands(false, 2, true));
+  EXPECT_FALSE(stands(true, 1, true));
+  EXPECT_FALSE(stands(true, 2, false));
+}
+
 TEST(Refusals, AProcessHasNoCpuTimeOnlyIfItWasStarvedOrThePlantFilledItsCpus) {
   const std::string reason = R"("red1" has no CPU time for another flow)";
   const auto starve = [](const char* name, std::int64_t until) {
