@@ -14,6 +14,7 @@ The thread that plays out only encodes changes, 2,000 takes at a time. Another t
 |---|---|---|
 | timelines, and how far the node had followed the log | a node starts from them if the log has lost that position | `GoneBack`, `OnlyTheNodesDisk` |
 | which takes it held, and which aired | a cue that came due while it was down must still find its media | `DeadNode.ItsCue*` |
+| a digest of each cut: its frame, and the flows before and after | a cut that its node died before reporting is on record as `cut`, on its frame | `UnheardCue.IsOnRecord*` |
 | starts, stops and lost frames, until most replicas have stored them | they outlast a restart, and replicas' full disks | `NodesJournal`, `RestedLog` |
 
 **When to start from it.**

@@ -109,11 +109,29 @@ TEST_F(AsRunLog, ALevelThatAiredUnreportedBeforeAKillIsUnconfirmedThoughALaterTa
   take("picture", "video", "cam2");
   wait(100ms);
   world_.kill(id_of("out"), false);
+  world_.aired(id_of("out")).clear();  // or its journal would tell
   wait(500ms);
   world_.start(id_of("out"));
   wait(4s);
   EXPECT_THAT(lines(),
               UnorderedElementsAre("both video unconfirmed", "both audio resumed", "picture video resumed"));
+}
+
+TEST_F(AsRunLog, ALevelThatAiredUnreportedBeforeAKillIsCutThoughALaterTakeSetIt) {
+  Fault unheard{.kind = FaultKind::partition, .start = world_.now(), .targets = {id_of("out")}};
+  unheard.peers = {id_of("reg")};
+  unheard.one_way = unheard.control_only = true;
+  unheard.end = world_.now() + 500ms;
+  world_.inject(unheard);
+  take("both", "source", "cam1");
+  wait(100ms);
+  take("picture", "video", "cam2");
+  wait(100ms);
+  world_.kill(id_of("out"), false);
+  wait(500ms);
+  world_.start(id_of("out"));
+  wait(4s);
+  EXPECT_THAT(lines(), UnorderedElementsAre("both video cut", "both audio cut", "picture video cut"));
 }
 
 }  // namespace

@@ -77,7 +77,7 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
     timeline->term = waiting.push.term();
     const Revision had = crosspoint.timeline().revision;
     crosspoint.update(std::move(*timeline), now);
-    if (!lines_[slot].has_played) journal_.recall_picks(plant_->destinations[destination], crosspoint);
+    if (!lines_[slot].has_played) journal_.recall_cuts(plant_->destinations[destination], crosspoint);
     journal_.note_timeline(destination);
     open_.note(now, crosspoint, had, waiting.push.term());
     hold_picks(now);

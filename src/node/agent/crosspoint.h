@@ -2,6 +2,8 @@
 #pragma once
 
 #include <bitset>
+#include <memory>
+#include <set>
 
 #include "control/control.pb.h"
 #include "control/switching.h"
@@ -31,6 +33,7 @@ class Crosspoint {
   void accept_vouching(const pb::Timeline& older);         // a timely push wins, whichever comes first
   void pick(SalvoKey key, PlantTime time, PlantTime now);  // of an open take
   void recall_pick(SalvoKey key, FrameNumber frame);       // on which an earlier run cut it
+  void recall_cuts(const std::set<std::uint64_t>& marks);  // among which are an earlier run's marks of cuts
   void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue = {},
             bool armed = false);
   bool revoke_hint(SalvoKey key);  // returns whether it had one
@@ -68,6 +71,7 @@ class Crosspoint {
            !runs_[take].on_trial;
   }
   std::optional<FrameNumber> held_frame(std::size_t take) const { return runs_[take].held_frame; }
+  std::optional<std::uint64_t> mark_of_cut(std::size_t take) const;  // a digest of all that it would report
   const Take* find_open(SalvoKey key) const;
   FrameNumber soonest(const Take& take) const;  // that it may cut on
   bool awaits_vouching() const { return awaits_vouching_; }
@@ -132,6 +136,9 @@ class Crosspoint {
     PlantTime due;  // if it cut: a change of link offset that comes late gives that frame another time
     std::string ended_fallback;             // that was on air in place of `from`
     std::optional<FrameNumber> held_frame;  // as in a TakeReport
+
+    // How an earlier run cut it, which is reported in place of how this one started.
+    std::shared_ptr<const TakeProgress> recalled;
 
     void become(TakeState next) { advance(Holder::node, state, next); }
   };

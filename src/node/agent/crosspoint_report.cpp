@@ -1,5 +1,8 @@
 // What a node says of one destination's takes. Nearly all go as foretold, and cost its report nothing.
+#include <fmt/ranges.h>
+
 #include "control/codec.h"
+#include "control/digest.h"
 #include "node/agent/crosspoint.h"
 
 namespace fabric {
@@ -14,7 +17,48 @@ bool as_foretold(const Take& take, const Flows& before, const Flows& from, const
   return true;
 }
 
+std::uint64_t mark_of(const Destination& destination, SalvoKey key, const auto& cut) {
+  return digest(fmt::format("{} {} {} {} {} {}", key, cut.frame.value, epoch_ns(cut.due),
+                            fmt::join(cut.from, ","), fmt::join(cut.to, ","), destination.name));
+}
+
+void state_airing(const auto& run, pb::TakeReport& reported) {
+  reported.clear_from();
+  reported.clear_to();
+  append_flows(*reported.mutable_from(), run.from);
+  append_flows(*reported.mutable_to(), run.to);
+  if (!run.ended_fallback.empty()) reported.set_ended_fallback(run.ended_fallback);
+  reported.set_frame(run.frame.value);
+  reported.set_due(epoch_ns(run.due));
+}
+
 }  // namespace
+
+// A twin may yet take a cut back to follow the other, which reports it anyway.
+std::optional<std::uint64_t> Crosspoint::mark_of_cut(std::size_t take) const {
+  const TakeProgress& run = runs_[take].recalled ? *runs_[take].recalled : runs_[take];
+  if (run.state != TakeState::cut || !run.ended_fallback.empty() || spec_.twin) return std::nullopt;
+  return mark_of(spec_, timeline_.takes[take].key, run);
+}
+
+// A mark can only confirm a guess, which is that the take cut just as the timeline says.
+void Crosspoint::recall_cuts(const std::set<std::uint64_t>& marks) {
+  Flows before = timeline_.base;
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (!has_fired(i)) continue;
+    const Take& take = timeline_.takes[i];
+    TakeProgress cut;
+    cut.become(TakeState::cut);
+    cut.from = cut.to = take.flows;
+    for (std::size_t level = 0; level < before.size(); ++level) {
+      if (take.flows[level] != kKeepFlow) cut.from[level] = std::exchange(before[level], take.flows[level]);
+    }
+    cut.frame = take.frame;
+    cut.due = due_at(spec_, take.frame);
+    if (runs_[i].state == TakeState::resumed && marks.contains(mark_of(spec_, take.key, cut)))
+      runs_[i].recalled = std::make_shared<const TakeProgress>(std::move(cut));
+  }
+}
 
 void Crosspoint::report(pb::Report& report) const {
   const auto leave_open = [&](FrameNumber frame) {
@@ -54,8 +98,13 @@ void Crosspoint::report(pb::Report& report) const {
     pb::TakeReport& reported = add_report(take.key, undecided ? TakeProgress{} : run, report);
     reported.set_named_by(take.named_by);
     if (is_due_again) reported.set_due_again(epoch_ns(due));
-    if (run.state == TakeState::resumed && !undecided && lost_a_take_)
+    const bool has_resumed = run.state == TakeState::resumed && !undecided;
+    if (has_resumed && run.recalled) {
+      // It still says that it resumed, since a salvo that is being stopped waits for its other parts on that.
+      state_airing(*run.recalled, reported);
+    } else if (has_resumed && lost_a_take_) {
       append_flows(*reported.mutable_from(), Flows(before.size(), kKeepFlow));
+    }
     if (run.state == TakeState::missed && run.short_of_media) reported.set_starved(starved(i).count());
     if (run.state == TakeState::missed) explain_miss(i, *reported.mutable_miss());
   }
@@ -103,12 +152,7 @@ pb::TakeReport& Crosspoint::add_report(SalvoKey key, const TakeProgress& run, pb
   if (run.state == TakeState::skipped) append_flows(*reported.mutable_from(), run.from);
   if (run.held_frame && (has_aired(run.state) || is_one_of(run.state, {TakeState::unknown, TakeState::lost})))
     reported.set_held_frame(run.held_frame->value);
-  if (!has_aired(run.state)) return reported;
-  append_flows(*reported.mutable_from(), run.from);
-  append_flows(*reported.mutable_to(), run.to);
-  if (!run.ended_fallback.empty()) reported.set_ended_fallback(run.ended_fallback);
-  reported.set_frame(run.frame.value);
-  reported.set_due(epoch_ns(run.due));
+  if (has_aired(run.state)) state_airing(run, reported);
   return reported;
 }
 

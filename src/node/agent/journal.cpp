@@ -75,7 +75,7 @@ std::optional<FrameNumber> Journal::pick_of(const Destination& destination, Salv
   return found->second;
 }
 
-void Journal::recall_picks(const Destination& destination, Crosspoint& crosspoint) const {
+void Journal::recall_cuts(const Destination& destination, Crosspoint& crosspoint) const {
   const auto recall = [&](SalvoKey key, FrameNumber place) {
     if (const auto frame = pick_of(destination, key, place)) crosspoint.recall_pick(key, *frame);
   };
@@ -83,6 +83,7 @@ void Journal::recall_picks(const Destination& destination, Crosspoint& crosspoin
   for (const Take& take : std::span(timeline.takes.data(), crosspoint.in_sight()))
     recall(take.key, take.place);
   for (const Withdrawal& each : timeline.withdrawn) recall(each.key, first_due(destination, each.due));
+  if (!recalled_marks_.empty()) crosspoint.recall_cuts(recalled_marks_);
 }
 
 void Journal::note_era() {
@@ -97,6 +98,7 @@ void Journal::note_cuts(const Destination& destination, const Crosspoint& crossp
     const Take& each = crosspoint.timeline().takes[take];
     if (!crosspoint.has_played(take)) continue;
     marks.aired.push_back(mark_of(destination, each.key, each.place));
+    if (const auto mark = crosspoint.mark_of_cut(take)) marks.aired.push_back(*mark);
     if (const auto frame = crosspoint.held_frame(take))
       marks.picks.emplace_back(mark_of(destination, each.key, {}), *frame);
   }

@@ -24,8 +24,8 @@ class Journal {
   // Marks the takes that an earlier run aired, and those that it held and did not.
   void recall(const Destination& destination, DestinationId id, Timeline& timeline) const;
 
-  // Gives it the frames on which an earlier run cut open takes, since no replica may know them.
-  void recall_picks(const Destination& destination, Crosspoint& crosspoint) const;
+  // Tells it how an earlier run cut its takes, since that run may have died before any replica heard.
+  void recall_cuts(const Destination& destination, Crosspoint& crosspoint) const;
 
   void set_on_air(bool on_air) { is_on_air_ = on_air; }  // in a hand-over, the file is the other process's
 

@@ -1,5 +1,6 @@
 #include "registry/core/settler.h"
 
+#include "control/codec.h"
 #include "control/timing.h"
 
 namespace fabric::registry {
@@ -43,7 +44,10 @@ void Settler::settle() {
     for (const Take& take : finished) {
       if (const ReportedTake reported = reports_.of(slice[done], take); reported.report != nullptr) {
         settle.add_reported(settle.entries_size());
-        *settle.add_reports() = *reported.report;
+        pb::TakeReport& report = *settle.add_reports() = *reported.report;
+        // A node that resumed a take can say what it cut from only if its journal has the cut.
+        if (reported.state == TakeState::resumed && !keeps_all(decode_flows(report.from())))
+          report.set_state(static_cast<std::uint32_t>(TakeState::cut));
         settle.set_trusts_from(true);
       }
       settle.add_destinations(slice[done]);

@@ -209,6 +209,36 @@ TEST_F(UnheardCue, OutlastsAHandOverAndACrashThoughItsSourceHasGone) {
   expect_it_to_outlast_its_source();
 }
 
+TEST_F(UnheardCue, IsOnRecordWithItsFrameAfterACrash) {
+  air_it();
+  sim.kill(process("out1"), false);
+  run(1s);
+  tap = nullptr;
+  expect_it_to_start_on("cam2 cam2");
+  EXPECT_EQ(state(cue), TakeState::cut);
+  EXPECT_EQ(lookup(cue)->routes.at(0).aired_from, lookup(cue)->routes.at(0).frame);
+  EXPECT_THAT(as_run(cue), testing::ElementsAre("cam1>cam2", "cam1>cam2"));
+}
+
+TEST_F(UnheardCue, IsOnlyResumedIfTheJournalLacksIt) {
+  air_it();
+  sim.kill(process("out1"), true);
+  sim.aired(process("out1")) = before_the_cut;
+  tap = nullptr;
+  expect_it_to_start_on("cam2 cam2");
+  EXPECT_EQ(state(cue), TakeState::resumed);
+}
+
+TEST_F(UnheardCue, KnownIssueOneBeforeItIsOnRecordToo) {
+  const KnownIssue issue("state(earlier)");
+  const std::string earlier = take("cam3", 1s);
+  air_it();
+  sim.kill(process("out1"), false);
+  tap = nullptr;
+  expect_it_to_start_on("cam2 cam2");
+  EXPECT_EQ(state(earlier), TakeState::cut);
+}
+
 TEST_F(UnheardCue, AndTheLossOfTheNote) {
   air_it();
   sim.kill(process("out1"), true);
@@ -252,7 +282,7 @@ TEST_F(UnheardCue, IsNotedOnceAFullDiskHasRoom) {
   }
   const pb::JournalEntry kept = JournalFile::read(disk);
   ASSERT_EQ(kept.cuts_size(), 1);
-  EXPECT_EQ(kept.cuts(0).marks_size(), 1);
+  EXPECT_EQ(kept.cuts(0).marks_size(), 2) << "that it aired, and how it cut";
   EXPECT_LE(writes, 6);
 }
 
@@ -300,7 +330,7 @@ TEST_P(WholeCueInPowerCut, StaysOnAirThroughALock) {
   const std::string cue = lose_power(true);
   ASSERT_EQ(submit(lock("bob", "mon1"))->outcome, Outcome::accepted);
   expect_both_to_start_on("cam2 cam2");
-  EXPECT_EQ(state(cue), TakeState::resumed);
+  EXPECT_EQ(state(cue), TakeState::cut);
 }
 
 TEST_P(WholeCueInPowerCut, StaysOnAirThroughACancel) {

@@ -358,7 +358,7 @@ TEST_F(SetBack, ANodeStartsOnATakeThatCutJustBeforeThePowerWent) {
     run(10ms);
     ASSERT_NE(playing("mon1"), "cam1 cam1");
   }
-  EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::resumed);
+  EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::cut);
   expect_a_take_to_cut();
 }
 
@@ -398,7 +398,7 @@ TEST_F(SetBack, ALockLeavesATakeThatCutBeforeThePowerWent) {
   take("cam2");
   lock_after_a_power_cut();
   ASSERT_EQ(playing("mon1"), "cam2 cam2") << "it starts on the earlier source";
-  EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::resumed);
+  EXPECT_EQ(lookup("cam2")->routes[0].state, TakeState::cut);
   submit({.id = "unlock", .routes = {route("mon1", "cam2")}, .intent = ask::Unlock{}});
   expect_a_take_to_cut();
 }
@@ -406,7 +406,7 @@ TEST_F(SetBack, ALockLeavesATakeThatCutBeforeThePowerWent) {
 TEST_F(SetBack, ALockLeavesSuchACueToo) {
   submit({.id = "cue", .frame = frame_in(1h + 1s), .routes = {route("mon1", "cam2")}});
   lock_after_a_power_cut();
-  EXPECT_EQ(lookup("cue")->routes[0].state, TakeState::resumed);
+  EXPECT_EQ(lookup("cue")->routes[0].state, TakeState::cut);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
@@ -442,7 +442,7 @@ TEST_P(WholeSalvoSetBack, StaysOnAirIfItHadCut) {
   ask_for_it();
   come_back_without_the_node();
   stop_it();
-  expect_a_start_on("cam2 cam2", TakeState::resumed);
+  expect_a_start_on("cam2 cam2", TakeState::cut);
 }
 
 TEST_P(WholeSalvoSetBack, IsStoppedIfItHadNot) {
@@ -573,11 +573,11 @@ class SetBackBy : public SetBack, public testing::WithParamInterface<int> {
                   ->outcome,
               Outcome::accepted);
   }
-  void expect_a_start_on_the_cue() {
+  void expect_a_start_on_the_cue(TakeState state = TakeState::resumed) {
     for (int waited = 0; waited < 1000 && playing("mon1").empty(); ++waited) run(10ms);
     ASSERT_EQ(playing("mon1"), "cam2 cam2");
     run(1s);
-    EXPECT_EQ(lookup("cue")->routes[0].state, TakeState::resumed);
+    EXPECT_EQ(lookup("cue")->routes[0].state, state);
     expect_a_take_to_cut();
   }
   // It stays in touch, but hears of no take.
@@ -710,7 +710,7 @@ TEST_P(SetBackBy, ANodeStartsOnACueThatItCutJustBeforeThePowerWent) {
   sim.start(process("border"));
   run(2s);
   for (const char* name : kFast) sim.start(process(name));
-  expect_a_start_on_the_cue();
+  expect_a_start_on_the_cue(TakeState::cut);
 }
 
 // The jump is longer than the cue had waited.
