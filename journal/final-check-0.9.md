@@ -26,6 +26,10 @@ a unicast port's next sender could then pass for a restart of the last.
 The second is fixed. A start that had failed rested for 5 s, whatever the cause. If its source was absent it now only waits for that, and is judged every 200 ms.
 The same steps then cut 1.8 s late, in one run, and `LateFeed` has nine times of return.
 
+The third is fixed where the journal has the cut. It had said only that a take had aired, and now keeps a digest of the frame and the flows too. The same trials then gave 0 of 7.
+At first the restarted node reported such a take as `cut`. That put back an all-or-nothing cue that had aired (`WholeCueInPowerCut`), so it still says `resumed`, and the leader settles it as `cut`.
+[Some cuts are still dated by the restart](../docs/known-issues.md#wrong-answers).
+
 Also, the as-run line of a good IS-05 connection to an idle spare gave the reason that the spare's video and audio were absent. That is fixed too:
 nobody listens to an idle spare, so the registry no longer warns of its absence to an IS-05 activation.
 
