@@ -1376,3 +1376,23 @@ A model that wrote none of them read the changes up to dcef2dda. It ran nothing.
 | Only testimony of silence is limited in a crowd | The reader's remedy. Its test now demands that word of a blind link is repeated at once. |
 | `seed-2100000022428` asks once, and expects `accepted` | That is how it was first written. The 503 came from a known issue that is fixed. |
 | `KnownIssue.seed-500000632` has seed 428 | Its own noise no longer shows the bug, but 2 of 700 other seeds do. |
+
+## Read after dcef2dda
+
+Another model that wrote none of them read the later changes, and the three above. It ran nothing, and found no wrong answer that they hide.
+
+| Change | Verdict |
+|---|---|
+| judge: a refusal for a lifted lock | **Looser than it need be.** P1 allows the case, since two disks were lost and a recovery was forced, and [the manual](../docs/recovery.md#while-a-node-is-away) gives the refusal. But once most disks have been lost, any lock that the output ever had excuses it while its node is held up, even if the unlock survived or came after the recovery. |
+| judge: a `clear` line that names a later frame | **Looser than it need be.** The seed's log had the right frames, and a frame too early is still charged. But the rule also holds where no link offset has changed, so nothing now charges a `clear` line whose frame is right and whose time is too early. |
+| judge: a change of link offset whose answer was lost; `unseen-change-of-offset` | Looser, and justified: P1 lets an unanswered request take effect. The judge takes the first frame from the plant's `from_ms`, but only towards an offset that was asked for, and holds every frame to it. The drill has the same events, and passes by this change alone. |
+| linearizer: a take's place follows the announced link offsets | As strict: each take still has one place. Only a passing drill tests it, and no forgery does. |
+| judge: `false_protection` for twins | Stricter: a dead twin no longer clears the charge. One that is lossy by another fault still does. |
+| `InACrowdOnlyWordOfSilence` | Stricter for word of a blind link, and as strict for silence. |
+| `seed-2100000022428` | Stricter: the first request must be accepted, as in bbde4509. |
+| `KnownIssue.seed-500000632` | As strict: the new seed keeps an open bug on show, with the same events and charge. The old seed is not kept as an ordinary drill. |
+| `cut` for `resumed` in six tests of power cuts; `IsNotedOnceAFullDiskHasRoom` | Stricter: each take had cut, and the record must now say so. The journal has a second mark, with the same limit on writes. |
+| `ALevelThatAiredUnreportedBeforeAKillIsUnconfirmed` | As strict. It now empties the journal, but a new test keeps its old steps and demands three cuts. |
+| `OfRoundedPicturesThatAloneDrift`; `CoveredDeadSource` | Stricter: 1.5 samples for 2, and the cue's old timing is back. Three cases of rounding and that cue are known issues. |
+| `View.MistakesAreNamed` | As strict, with `ARegionCalledStarIsRefusedOnlyInANewFile`. A stored edition with that name must still open. |
+| The upgrade checks; the fixtures of `Bookings` and `FarSources` | Stricter: five stored folders are added, and the bookings' backups now hold locks. |
