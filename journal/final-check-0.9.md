@@ -69,3 +69,16 @@ The cases are those of seeds 3 and 4, which had 2,324 salvos, 1,051 IS-05 reques
 - Gateways, panels, compressed pictures, channel maps, content alarms, a booking's capacity, scheduled IS-05 activations, and RTP outputs, those of twins included.
 - Foreign senders with drift, steps or two legs, and foreign streams beside clock faults or lossy links.
 - The brief's sizes and speeds.
+
+## The rest of the check
+
+Two more models that wrote none of the product ran these. The first three rows are of the same release candidate, and the rest of 036265d2.
+
+| Check | Result |
+|---|---|
+| Stored data | All 21 kept folders, of formats 1 to 6, opened whole. |
+| AMWA's six suites | No failure, with 57, 74, 61, 56, 31 and 41 passes, and the two warnings that the manual gives. |
+| 332 scripts of earlier finds, on a crowded host | 314 held. Two showed known issues, and two showed only until they were run again. Thirteen could not run, of which one later held and one showed a known issue. One did not finish. |
+| `scripts/run` and the README's commands, from a fresh clone | They worked. |
+| The package, unpacked, on `three-rooms` | All 20 salvos of 500 routes cut on their named frame. One run had 91 marked frames, on a busy host. The judge's run was inconclusive, with 23 frames unchecked. |
+| Some 12,400 fresh seeds | 21 failed. One refused a take for a link that was not full, and one is [a false record after old disks](../docs/known-issues.md#wrong-answers). The rest lost or muted frames, or kept one plane. |
