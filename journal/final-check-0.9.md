@@ -82,3 +82,4 @@ Two more models that wrote none of the product ran these. The first three rows a
 | `scripts/run` and the README's commands, from a fresh clone | They worked. |
 | The package, unpacked, on `three-rooms` | All 20 salvos of 500 routes cut on their named frame. One run had 91 marked frames, on a busy host. The judge's run was inconclusive, with 23 frames unchecked. |
 | Some 12,400 fresh seeds | 21 failed. One refused a take for a link that was not full, and one is [a false record after old disks](../docs/known-issues.md#wrong-answers). The rest lost or muted frames, or kept one plane. |
+| 6,000 more, with the last fixes | 10 failed. Two were answers that may be wrong, and are known issues. |

@@ -43,3 +43,16 @@ So three do not hold, and ten were not run. These rooms had no [twins](twins.md)
 ## A region's power cut
 
 No region has been lost on separate machines. When one of three is killed whole under load, do the others go on switching, and does it come back by itself?
+
+One run of 036265d2, in the same shape on another 33 machines, for 70 s with seed 21. All of r1's processes were killed 20 s in, and started again 10 s later.
+**The plant had collapsed before the cut, so the run does not answer the question.** No region was ever all live, and four of the six venue machines lost 31% to 74% of their time to their hosts.
+
+| | r1 | r2 | r3 |
+|---|---|---|---|
+| big salvos failed, of 35 | 35 | 35 | 35 |
+| singles failed | 59% | 47% | 93% |
+| clean frames | 42% | 57% | 72% |
+| cores | not counted | 20.7 | 24.2 |
+
+That is twice the cores of the first runs, and the replicas' machines were idle for only 10% of the time. Whether the weather or a change of the product doubled them is not known.
+Nothing was misaligned. But in r1 one route that was accepted never cut, and is on record as `replaced`. In r3 two levels cut on a frame that no answer named, and over 1,100 cuts could not be checked, since their look-ups went unanswered. None of these is traced.
